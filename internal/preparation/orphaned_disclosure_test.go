@@ -2,6 +2,8 @@ package preparation_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -90,6 +92,18 @@ func TestWrongKeyOfOneReaderBlocksNoDisclosureOfARemovedCompany(t *testing.T) {
 	require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(rival, handoff))
 }
 
+// proposeRemoval returns the id of the proposal, which voter has approved.
+func (s *scenario) proposeRemoval(name string, voter *cluster.Company, flags ...string) string {
+	var proposed struct {
+		Approvals struct {
+			ProposalID string `json:"proposal_id"`
+		}
+	}
+	arguments := append([]string{"governance", "remove-company", name, "--json", "--profile", voter.ProfileFile}, flags...)
+	require.NoError(s.t, json.Unmarshal([]byte(clustertest.RunCommand(s.t, s.Cluster, arguments...)), &proposed))
+	return proposed.Approvals.ProposalID
+}
+
 // tryRemoval returns the error of the first voter's approval.
 func (s *scenario) tryRemoval(arguments ...string) error {
 	_, err := s.RunCommand(s.t.Context(),
@@ -107,23 +121,45 @@ func TestRemovalWaitsForTheDisclosureOfAnEntryThatOnlyItsSenderReads(t *testing.
 	require.ErrorContains(t, s.tryRemoval("remove-company", participant), expected)
 
 	// One voter's consent to the loss does not bind the others.
-	var proposed struct {
-		Approvals struct {
-			ProposalID string `json:"proposal_id"`
-		}
-	}
-	require.NoError(t, json.Unmarshal([]byte(clustertest.RunCommand(t, s.Cluster, "governance", "remove-company",
-		participant, "--abandon-disclosures", "--json", "--profile", s.Companies[1].ProfileFile)), &proposed))
-	require.ErrorContains(t, s.tryRemoval("approve", proposed.Approvals.ProposalID), expected)
+	proposalID := s.proposeRemoval(participant, s.Companies[1], "--abandon-disclosures")
+	require.ErrorContains(t, s.tryRemoval("approve", proposalID), expected)
 
 	s.moveEncryptionKeys(s.Companies[4], ".removed", "")
 	require.Eventually(t, func() bool { return s.tryRemoval("remove-company", participant) == nil },
 		clustertest.Timeout, 10*time.Millisecond)
-	require.Contains(t, clustertest.RunCommand(t, s.Cluster, "governance", "approve", proposed.Approvals.ProposalID,
+	require.Contains(t, clustertest.RunCommand(t, s.Cluster, "governance", "approve", proposalID,
 		"--wait", "1m", "--profile", s.Companies[2].ProfileFile), "enacted")
 	for _, recipient := range []string{rival, carrier} {
 		require.Equal(t, nerovav1.DetailsAccess_DECRYPTED, s.waitForFinalAccess(recipient, remark))
 	}
+}
+
+func TestApproverThatHasMissedAnEntryAbandonsNoDisclosure(t *testing.T) {
+	s, participant := startWithParticipant(t, consortium.DefaultRuleVersion)
+	s.commitWithoutDisclosures(participant)
+	proposalID := s.proposeRemoval(participant, s.Companies[0])
+	s.proposeRemoval(participant, s.Companies[1])
+	approver := s.Companies[3]
+	var shown *nerovav1.Configuration
+	require.Eventually(t, func() bool {
+		shown, _ = s.clients[approver.Name].GetConfiguration(t.Context(), &nerovav1.GetConfigurationRequest{})
+		return len(shown.GetProposals()) == 1
+	}, clustertest.Timeout, 10*time.Millisecond)
+
+	require.NoError(t, s.Partition(t.Context(), approver.Nodes, s.ListOtherNodes(approver.Nodes)))
+	remark := clustertest.Commit(t, s.clients[participant],
+		client.Remark(&client.Custody{Container: s.number, Remark: "dent"}))
+	sendApproval := func() clustertest.HTTPResponse {
+		return clustertest.RequestHTTP(t, approver.Nodes[0], approver.Profile.Token, "/v1/submit",
+			fmt.Sprintf(`{"timeout_ms": 100, "transactions": [{"approve": {"epoch": %d, "proposal_id": %q}}]}`,
+				shown.Epoch, proposalID))
+	}
+	response := sendApproval()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+
+	require.NoError(t, s.ClearFaults(t.Context(), s.ListNodes()...))
+	response = sendApproval()
+	require.Contains(t, response.Body, participant+" has yet to disclose entries, from "+remark.Position)
 }
 
 func TestApprovedRemovalWaitsForALaterDisclosure(t *testing.T) {

@@ -29,6 +29,10 @@ But the voters can know of the loss, and decide.
 Neither changes an outcome, so both hold under rule version 5. They leave one interval: an idle company commits such an entry after the last check, and the removal is ordered before its disclosure.
 That is about one round of consensus. The company sends that key if it is ever added again.
 
+The first version of that check read the approver's own state. An approver that was cut off or catching up saw no pending disclosure, and its approval stayed pending until it
+returned, so the interval was as long as its outage. The check now follows an empty batch of the approver (`TestApproverThatHasMissedAnEntryAbandonsNoDisclosure`).
+An approval that has passed the check and is then delayed still widens the interval.
+
 | Option that would close it | Why it is not built |
 |---|---|
 | The contract enacts a removal only with no pending row | It needs a count, which is a further read for every handoff with a third-party owner, and a field of the change for the override. |

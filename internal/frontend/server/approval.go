@@ -83,15 +83,20 @@ func (a *ledgerAPI) findApprovedChange(
 		return nil
 	}
 	if err = a.service.Query(ctx, service.Consistency{}, find); errors.Is(err, errUnknownProposal) {
-		// The company may lag behind the proposer. Its own batch follows every entry that was acknowledged before.
-		getCall(ctx).releaseGateSlot()
-		if err := a.service.SendEmptyBatch(ctx); err != nil {
-			return nil, fmt.Errorf("%w: it cannot look up proposal %s: %s", service.ErrUnavailable, approval.ID, err.Error())
-		}
-		err = a.service.Query(ctx, service.Consistency{IsLinearizable: true}, find)
+		err = a.queryCurrentState(ctx, "proposal "+approval.ID.String(), find) // The company may lag behind the proposer.
 	}
 	if err != nil {
 		return nil, err
 	}
 	return change, nil
+}
+
+// queryCurrentState calls read on a state with every shared entry that any company had acknowledged before, because a
+// new batch of this company follows those. subject names what read looks up, for the error.
+func (a *ledgerAPI) queryCurrentState(ctx context.Context, subject string, read func(*replica.Query) error) error {
+	getCall(ctx).releaseGateSlot()
+	if err := a.service.SendEmptyBatch(ctx); err != nil {
+		return fmt.Errorf("%w: it cannot look up %s: %s", service.ErrUnavailable, subject, err.Error())
+	}
+	return a.service.Query(ctx, service.Consistency{IsLinearizable: true}, read)
 }

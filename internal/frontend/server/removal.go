@@ -19,7 +19,7 @@ const disclosureIdleTime = time.Second
 // other member may have that key, and a removed company cannot send it.
 func (a *ledgerAPI) checkDisclosuresSent(ctx context.Context, companies []string) error {
 	lastIndexes := map[string]uint64{}
-	err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+	err := a.queryCurrentState(ctx, "the pending disclosures", func(query *replica.Query) error {
 		for _, company := range companies {
 			index := custody.GetLastQueuedDisclosure(query.GetState(custody.Name), company)
 			if index != 0 && query.GetProgress().Keyring.Config.GetAnyMember(company) != nil {
@@ -31,7 +31,6 @@ func (a *ledgerAPI) checkDisclosuresSent(ctx context.Context, companies []string
 	if err != nil || len(lastIndexes) == 0 {
 		return err
 	}
-	getCall(ctx).releaseGateSlot()
 	if !timing.Sleep(ctx, disclosureIdleTime) {
 		return ctx.Err()
 	}
