@@ -79,7 +79,8 @@ func Revoke(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Revoke{Revoke: arguments}}
 }
 
-// Hold returns a transaction that places a customs hold, with arguments.Remark as its reason.
+// Hold returns a transaction that places a customs hold, with arguments.Remark as its reason. From rule version 6 on,
+// arguments.HoldSite limits it to one holder, or to those with one role.
 func Hold(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Hold{Hold: arguments}}
 }
@@ -134,4 +135,25 @@ func Retract(arguments *Custody) *nerovav1.Transaction {
 // arguments.Reference, and of its corrections.
 func Disclose(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Disclose{Disclose: arguments}}
+}
+
+// AssignOperator returns a transaction that offers the member arguments.To to become a container's operator.
+// It needs rule version 6.
+func AssignOperator(arguments *Custody) *nerovav1.Transaction {
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_AssignOperator{AssignOperator: arguments}}
+}
+
+// AcceptOperator returns a transaction that makes the sender the operator of a container that was assigned to it.
+func AcceptOperator(arguments *Custody) *nerovav1.Transaction {
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_AcceptOperator{AcceptOperator: arguments}}
+}
+
+// CancelOperator returns a transaction that withdraws or declines the open assignment of a container.
+func CancelOperator(arguments *Custody) *nerovav1.Transaction {
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_CancelOperator{CancelOperator: arguments}}
+}
+
+// EndOperator returns a transaction that returns a container to its default operator, the owner of its prefix.
+func EndOperator(arguments *Custody) *nerovav1.Transaction {
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_EndOperator{EndOperator: arguments}}
 }

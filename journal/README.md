@@ -97,6 +97,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 
 - [Custody's second rule version](custody-rules.md)
 - [The hooks with which rule version 6 extends custody](custody-extension.md)
+- [The operator of a leased container](operator.md)
 - [Confidential details](confidential-details.md)
 - [Disclosures](disclosures.md)
 - [Handoffs in one round](one-round-handoffs.md)

@@ -4,7 +4,7 @@
 and appear in the container's history. `contract/custody` is large already, and an ordinary handoff must not pay for rules that it does not use.
 
 **Design.** New rules are packages below `contract/custody`, since contracts do not import each other. They import only [`contract/custody/extension`](../contract/custody/extension/extension.go). `custody/extension.go` holds the one value
-that implements them, so execution, forecasts and queries cannot run different rules. It is `extension.None` until the first rule exists.
+that implements them, so execution, forecasts and queries cannot run different rules. The first rule is the [operator](operator.md).
 
 | Choice | Why |
 |---|---|
@@ -27,8 +27,8 @@ That cannot show a difference below about 5%.
 **Equal outcomes.** The 16,145 custody transactions of the frozen outcomes of version 5 give the same entries and state digests under version 6. Only the
 reason for a malformed payload can differ. Random histories with corrections, reversals and annulments give equal entries and rows too.
 
-**What the first rule must still add.**
+**What a later rule must still add.**
 
-- The sender's node, the container index, the feeds' former owners and the importer still call `FindPrefixOwner` where they mean `GetOperator`.
-- The API shows an extension's operation as a raw call, and the Python verifier decodes neither it nor the data of a move.
+- `extensionRules` is the operator's rules alone. A second rule needs a value that calls both, sets `HasRow` if either needs it, and separates their outputs at an annulment.
+- The Python verifier skips the data of a move, and of its output.
 - No hook sees a new hold. An authorization that a hold must end needs one.

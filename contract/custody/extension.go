@@ -2,19 +2,18 @@ package custody
 
 import (
 	"bytes"
-	"cmp"
-	"strings"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody/extension"
+	"github.com/nerova-freight/ledger/contract/custody/operator"
 )
 
-// This file holds every call of the rules that extend the contract from rule version 6 on. See
+// This file and operator.go hold every call of the rules that extend the contract from rule version 6 on. See
 // journal/custody-extension.md.
 
 // extensionRules is the one set of rules for execution, forecasts and queries. Only tests replace it.
-var extensionRules extension.Rules = extension.None{}
+var extensionRules extension.Rules = operator.Rules{}
 
 // extensionReader and extensionState give the rules the keys under extensionPrefix.
 type (
@@ -34,53 +33,30 @@ func (s extensionState) Delete(key []byte)              { s.base.Delete(encodeEx
 // GetExtensionState returns the keys that the extensions have stored in state, for their queries.
 func GetExtensionState(state contract.Reader) contract.Reader { return extensionReader{state} }
 
-// GetOperator returns the company that has been assigned to operate container, or else the owner of its prefix, or "".
-func GetOperator(state contract.Reader, config *consortium.Config, container *Container) string {
-	return cmp.Or(container.findAssignedOperator(state), FindPrefixOwner(config, container.Number))
+// GetName returns the name of the operation's kind or subtype, such as "handoff". It is "" for an unknown subtype.
+func (o *Operation) GetName() string {
+	if o.Kind != KindExtension {
+		return o.Kind.String()
+	}
+	name, _ := extension.GetNames(o.Subtype)
+	return name
 }
 
-// findAssignedOperator returns "" for the default. It reads state only for an operator that the row does not name.
-func (c *Container) findAssignedOperator(state contract.Reader) string {
-	switch c.flags & operatorFlags {
-	case 0:
-		return ""
-	case flagOperatorIsHolder:
-		return c.Holder
-	case flagOperatorIsPrevious:
-		return c.PreviousHolder
+// GetFirstRuleVersion returns the rule version that introduced the operation's kind, or the site of its hold.
+func (o *Operation) GetFirstRuleVersion() int {
+	if o.HoldSite != "" {
+		return consortium.RuleVersion6
 	}
-	return strings.Clone(extensionRules.GetOperator(extensionReader{state}, c.Number).Name)
+	return o.Kind.GetFirstRuleVersion()
 }
 
-// setAssignedOperator must follow each change of the operator or the holders.
-func (c *Container) setAssignedOperator(operator string) {
-	c.flags &^= operatorFlags
-	switch operator {
-	case "":
-	case c.Holder:
-		c.flags |= flagOperatorIsHolder
-	case c.PreviousHolder:
-		c.flags |= flagOperatorIsPrevious
-	default:
-		c.flags |= operatorFlags
+// GetActionName returns the name of Action or, for an operation of the extensions, of its own action.
+func (o *Output) GetActionName() string {
+	if o.Action != ActionExtended || o.ExtensionData == "" {
+		return o.Action.String()
 	}
-}
-
-// findOperator is GetOperator for the operation's container. It returns "" if the operation concerns an entry from
-// before that operator's time.
-func (e *execution) findOperator() string {
-	kind := e.operation.Kind
-	if e.isVersion6 && (kind == KindCorrect || kind == KindRetract || kind == KindDeclineCorrection ||
-		e.operation.IsLateMovement()) {
-		startIndex := extensionRules.GetOperator(extensionReader{e.State}, e.container.Number).StartIndex
-		if cmp.Or(e.output.Reference, e.operation.Reference) < startIndex {
-			return ""
-		}
-	}
-	if e.container.flags&operatorFlags != 0 {
-		return e.container.findAssignedOperator(e.State)
-	}
-	return e.findPrefixOwner()
+	_, name := extension.GetNames(o.ExtensionData[0])
+	return name
 }
 
 // runHook calls hook with a Context, and keeps its changes of that, and its output.
@@ -88,7 +64,7 @@ func (e *execution) runHook(hook func(*extension.Context) contract.Outcome) (*ex
 	container := &e.container
 	ctx := &extension.Context{
 		Context: *e.Context, Number: container.Number, Holder: container.Holder, HolderIndex: container.HolderIndex,
-		Operator: container.findAssignedOperator(e.State), HasRow: container.flags.has(flagExtensionRow),
+		Operator: container.FindAssignedOperator(e.State), HasRow: container.flags.has(flagExtensionRow),
 	}
 	ctx.State, ctx.Scratch = extensionState{extensionReader{e.State}, e.State}, nil
 	if ctx.Number == "" {
@@ -114,7 +90,7 @@ func (e *execution) applyExtension() contract.Outcome {
 	ctx, outcome := e.runHook(func(ctx *extension.Context) contract.Outcome {
 		return extensionRules.ApplyOperation(ctx, operation)
 	})
-	e.output.Action = ActionExtended
+	e.output.Action, e.output.Counterparty, e.output.Reference = ActionExtended, ctx.Counterparty, ctx.ResolvedIndex
 	switch {
 	case !outcome.IsCommitted():
 	case ctx.Number == "":
@@ -172,7 +148,7 @@ func (e *execution) checkDeparture(event publicEvent, move extension.Move) contr
 }
 
 // endCustody runs before the holder changes. It returns the assigned operator for Container.setAssignedOperator.
-func (e *execution) endCustody() (operator string) {
+func (e *execution) endCustody() (operatorName string) {
 	container := &e.container
 	if !e.isVersion6 || (container.flags&extensionFlags == 0 && e.operation.Kind != KindAnnul) {
 		return ""
@@ -187,14 +163,13 @@ func (e *execution) endCustody() (operator string) {
 	}
 	if container.flags.has(flagExtensionRow) || cause == extension.CauseAnnulment {
 		e.runHook(func(ctx *extension.Context) contract.Outcome {
-			extensionRules.EndCustody(ctx, cause)
-			return contract.Outcome{}
+			return contract.Outcome{Output: extensionRules.EndCustody(ctx, cause)}
 		})
 	}
 	if cause == extension.CauseAnnulment {
 		container.flags &^= extensionFlags
 	}
-	return container.findAssignedOperator(e.State)
+	return container.FindAssignedOperator(e.State)
 }
 
 // isCheckedHolder returns extension.Context.ChecksOrigin of the member with id.

@@ -20,7 +20,7 @@ import (
 
 // The operations of releaseRules.
 const (
-	subtypeAssign = iota + 1
+	subtypeAssign = iota + 201
 	subtypeRequire
 	subtypeClear
 
@@ -30,6 +30,7 @@ const (
 // releaseRules is a small import release: a holder can require a clearance for each departure, which a move with the
 // data "occurred" can lack. It records the arguments of its hooks.
 type releaseRules struct {
+	extension.None
 	operations        []extension.Operation
 	moves             []extension.Move
 	endCauses         []extension.Cause
@@ -90,11 +91,12 @@ func (r *releaseRules) deleteClearance(ctx *extension.Context) {
 	ctx.HasRow = false
 }
 
-func (r *releaseRules) EndCustody(ctx *extension.Context, cause extension.Cause) {
+func (r *releaseRules) EndCustody(ctx *extension.Context, cause extension.Cause) []byte {
 	r.endCauses = append(r.endCauses, cause)
 	if r.deleteClearance(ctx); cause == extension.CauseAnnulment {
 		ctx.State.Delete([]byte("o" + ctx.Number))
 	}
+	return nil
 }
 
 func (r *releaseRules) GetOperator(state contract.Reader, number string) extension.Operator {

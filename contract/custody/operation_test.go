@@ -162,7 +162,7 @@ func FuzzApply(f *testing.F) {
 		_, outcome := s.Execute(insurer, Name, payload)
 		s.requireHolder(port, 2)
 		operation, err := DecodeOperation(payload)
-		if operation.Subtype != 0 || operation.ExtensionData != "" { // No extension is built in.
+		if operation.Subtype != 0 || operation.ExtensionData != "" { // No extension lets a third company act.
 			require.False(t, outcome.IsCommitted())
 		} else {
 			isUnknownKind := operation.Kind.GetFirstRuleVersion() > scenarioRuleVersion

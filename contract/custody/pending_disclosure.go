@@ -59,7 +59,9 @@ func (e *execution) queueDisclosures(holder string) {
 	if holder != e.Origin {
 		e.storePendingDisclosure(RoleParty, party)
 	} else if operation.Kind == KindRemark && operation.DisclosesToInvolved {
-		if party = container.GetGiver(); party != "" || container.IsAfterReversal() {
+		if party = container.GetGiver(); e.excludesGiver(party) {
+			party = ""
+		} else if party != "" || container.IsAfterReversal() {
 			e.storePendingDisclosure(RoleParty, party)
 		}
 	}

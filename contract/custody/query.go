@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/operator"
 )
 
 // MaxScannedRowCount limits the rows that one page of a filtered list
@@ -125,6 +126,8 @@ type Filter struct {
 	Holder string
 	// OfferedTo selects those with an open offer to this company.
 	OfferedTo string
+	// AssignedTo selects those with an unanswered assignment to this company as the operator, also an expired one.
+	AssignedTo string
 	// IsRequested selects those with an open request.
 	IsRequested bool
 	// IsOnHold selects those with an open hold, which outlasts an annulment.
@@ -138,6 +141,8 @@ type Filter struct {
 // getIndexPrefix returns the prefix of the fewest keys that end with the numbers of all selected containers.
 func (f *Filter) getIndexPrefix() string {
 	switch {
+	case f.AssignedTo != "":
+		return extensionPrefix + operator.GetAssigneePrefix(f.AssignedTo)
 	case f.OfferedTo != "":
 		return string(appendPairKey(nil, offerListPrefix, f.OfferedTo, ""))
 	case f.IsRequested && f.Holder != "":

@@ -1,21 +1,24 @@
 package custody
 
-import "github.com/nerova-freight/ledger/ledger"
+import (
+	"github.com/nerova-freight/ledger/contract/custody/extension"
+	"github.com/nerova-freight/ledger/ledger"
+)
 
 // Rejection codes.
 const (
 	CodeUnknownContainer  = "unknown_container"
-	CodeUnknownCompany    = "unknown_company"
+	CodeUnknownCompany    = extension.CodeUnknownCompany
 	CodeAlreadyRegistered = "already_registered"
 	CodeReservedPrefix    = "reserved_prefix"
 	CodeNotHolder         = "not_holder"
-	CodeNotAuthorized     = "not_authorized"
-	CodeSameCompany       = "same_company"
+	CodeNotAuthorized     = extension.CodeNotAuthorized
+	CodeSameCompany       = extension.CodeSameCompany
 	CodeVersionMismatch   = "version_mismatch"
 	CodeDeadlinePassed    = "deadline_passed"
 	CodeOnHold            = "on_hold"
 	CodeOfferOpen         = "offer_open"
-	CodeNoOffer           = "no_offer"
+	CodeNoOffer           = extension.CodeNoOffer
 	CodeExpired           = "expired"
 	CodeNoHold            = "no_hold"
 	CodeTooManyHolds      = "too_many_holds"
@@ -27,7 +30,7 @@ const (
 	CodeFutureEvent       = "future_event"
 	CodeNoAgreement       = "no_agreement"
 	CodeRegistrationLimit = "registration_limit"
-	CodeTooManyEntries    = "too_many_entries"
+	CodeTooManyEntries    = extension.CodeTooManyEntries
 	CodeLostReference     = "lost_reference"
 	CodeReadersChanged    = "readers_changed"
 	CodeNotDisclosable    = "not_disclosable"

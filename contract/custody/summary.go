@@ -88,7 +88,7 @@ func (s *Summary) setMove(index uint64, event *Event, access Access, outsidePart
 	}
 }
 
-// MayChangeSummary reports whether the committed entry can change the Summary that company sees.
+// MayChangeSummary reports whether the committed entry can change the Summary that company sees, or the operator.
 func (h *HistoryEntry) MayChangeSummary(company string) bool {
 	switch h.Output.Action {
 	case ActionMoved:
@@ -97,6 +97,8 @@ func (h *HistoryEntry) MayChangeSummary(company string) bool {
 		return true
 	case ActionDisclosed:
 		return h.Operation.Company == company
+	case ActionExtended:
+		return h.ChangesOperator()
 	default:
 		return h.Output.Action.IsHolderChange()
 	}

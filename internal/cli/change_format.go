@@ -24,6 +24,7 @@ func summarizeRowChange(change *nerovav1.RowChange) string {
 		}, event.WithOutsideParty, event.DetailsAccess)...)
 	case hold != nil:
 		parts = appendLabeled([]string{"by " + hold.Issuer}, "reason: ", cmp.Or(hold.Reason, accessNotes[hold.DetailsAccess]))
+		parts = appendLabeled(parts, "only at ", hold.Site)
 	case summary != nil:
 		parts = appendLabeled(appendLabeled([]string{"holder " + summary.Holder}, "", summary.State), "in ", summary.Location)
 		if summary.InYardSince != nil {
@@ -31,6 +32,9 @@ func summarizeRowChange(change *nerovav1.RowChange) string {
 		}
 		if summary.HeldSince != nil {
 			parts[0] += " since " + apijson.FormatTime(summary.HeldSince)
+		}
+		if strings.HasPrefix(change.Action, "operator_") {
+			parts = appendLabeled(parts, "owner ", summary.Owner)
 		}
 	default:
 		return fmt.Sprintf("%s %s: delete %s %s", change.Container, change.Action, change.Table, change.Key)

@@ -294,7 +294,8 @@ func printNextPage(output io.Writer, pageToken string) {
 // addClientCommands adds the commands that read and write the ledger.
 func addClientCommands(root *cobra.Command, flags *globalFlags) {
 	root.AddCommand(
-		newRecordCommand(flags), newContainerCommand(flags), newAgreementCommand(flags), newRequestCommand(flags),
+		newRecordCommand(flags), newContainerCommand(flags), newOperatorCommand(flags), newAgreementCommand(flags),
+		newRequestCommand(flags),
 		newEntryCommand(flags), newWatchCommand(flags), newImportCommand(flags), newExportCommand(flags),
 		newReconcileCommand(flags), newSinkCommand(flags),
 	)

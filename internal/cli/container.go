@@ -31,12 +31,14 @@ const (
 	noteFlagNames  = " remark" + audienceFlagNames
 )
 
-// custodyCommands lists the custody operations with their optional and required flags.
-var custodyCommands = []struct {
+// custodyCommand is a custody operation with the names of its optional and required flags.
+type custodyCommand struct {
 	name, summary      string
 	newTransaction     func(*client.Custody) *nerovav1.Transaction
 	optional, required string
-}{
+}
+
+var containerCommands = []custodyCommand{
 	{"register", "Claim containers for this company", client.Register, "as-marked" + moveFlagNames, ""},
 	{
 		"handoff", "Hand containers to a company, or offer them if it has no standing agreement",
@@ -57,7 +59,7 @@ var custodyCommands = []struct {
 	{"cancel", "Withdraw this company's offers or requests", client.Cancel, "expected-version" + noteFlagNames, ""},
 	{
 		"hold", "Place a customs hold, which stops containers from leaving; --remark is its reason",
-		client.Hold, "scope location" + audienceFlagNames, "remark",
+		client.Hold, "scope at location" + audienceFlagNames, "remark",
 	},
 	{"release", "Lift this company's customs hold", client.Release, "reference" + noteFlagNames, ""},
 	{"remark", "Note damage, an inspection or insurance cover", client.Remark, eventFlagNames, "remark"},
@@ -94,7 +96,11 @@ var custodyCommands = []struct {
 func newContainerCommand(flags *globalFlags) *cobra.Command {
 	group := newGroupCommand("container", "Change and query container custody, which every member sees",
 		newContainerQueryCommands(flags)...)
-	for _, spec := range custodyCommands {
+	return addCustodyCommands(flags, group, containerCommands)
+}
+
+func addCustodyCommands(flags *globalFlags, group *cobra.Command, specs []custodyCommand) *cobra.Command {
+	for _, spec := range specs {
 		values := &custodyFlags{newTransaction: spec.newTransaction}
 		command := &cobra.Command{Use: spec.name + " ID...", Short: spec.summary, Args: cobra.MinimumNArgs(1)}
 		command = newWriteCommand(flags, command, values.runCommand)
@@ -139,7 +145,7 @@ func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 	set.StringSliceVar(&arguments.Readers, "reader", nil,
 		"a further `COMPANY` that can read the details; repeat the flag for several")
 	set.StringVar(&arguments.Visibility, "visibility", "",
-		"who reads the details: involved (default: parties, prefix owner, previous holder), parties or public")
+		"who reads the details: involved (default: parties, operator, previous holder), parties or public")
 	set.BoolVar(&arguments.IncludeSuperseded, "include-superseded", false,
 		"also reveal details that were since cleared, replaced or withdrawn")
 	set.StringVar(&f.deadline, "deadline", "", "reject if it would commit after this `TIME`, or this duration from now")
@@ -151,6 +157,8 @@ func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 	set.StringArrayVar(&f.putVersions, "put-version", nil,
 		"reject the --put of a record unless it has a version when custody moves, as `KEY=VERSION`; 0 means absent")
 	set.StringVar(&arguments.HoldScope, "scope", "", "what the hold blocks: departure (default) or all")
+	set.StringVar(&arguments.HoldSite, "at", "",
+		"apply the hold only while the holder is this `SITE`: a company, or role:NAME (needs rule version 6)")
 	set.StringVar(&arguments.Reference, "reference", "", "`POSITION` of the entry that this one concerns")
 	set.BoolVar(&arguments.AsMarked, "as-marked", false, "accept a marking that is not a valid ISO 6346 or ILU number")
 	set.BoolVar(&arguments.Reverse, "reverse", false, "undo the handoff, which returns custody to the giver")
@@ -162,6 +170,9 @@ func (f *custodyFlags) runCommand(ctx context.Context, call *clientCall, contain
 	call.isAtomic = f.isAtomic
 	if call.command.Flags().Changed("expected-version") {
 		f.arguments.ExpectedVersion = &f.expectedVersion
+	}
+	if call.command.Flags().Changed("at") && f.arguments.HoldSite == "" {
+		return errors.New("--at is empty; omit the flag for a hold at every holder")
 	}
 	if err := f.parseTimes(); err != nil {
 		return err

@@ -19,9 +19,18 @@ var accessNotes = map[nerovav1.DetailsAccess]string{
 
 func formatHolder(holder string) string { return cmp.Or(holder, "none: the claim was annulled") }
 
-// listContainerNotes returns a "label: text" for the container's outside party, offer, requests and holds.
+// listContainerNotes returns a "label: text" for the container's outside party, operator, offer, requests and holds.
 func listContainerNotes(container *nerovav1.Container) []string {
 	notes := appendLabeled(nil, "outside party: ", cmp.Or(container.OutsideParty, accessNotes[container.DetailsAccess]))
+	notes = appendLabeled(notes, "operator: ", container.Operator)
+	if assignment := container.Assignment; assignment != nil {
+		note := fmt.Sprintf("assignment: from %s to %s until %s (%s)",
+			assignment.Assigner, assignment.To, apijson.FormatTime(assignment.Expiry), assignment.Position)
+		if assignment.Uncertain {
+			note += ", open at an offline recovery, so no company reads as the operator until it is accepted or cancelled"
+		}
+		notes = append(notes, note)
+	}
 	if offer := container.Offer; offer != nil {
 		notes = append(notes, fmt.Sprintf("offer: to %s until %s (%s)",
 			offer.To, apijson.FormatTime(offer.Expiry), offer.Position))
@@ -35,6 +44,9 @@ func listContainerNotes(container *nerovav1.Container) []string {
 		note := fmt.Sprintf("hold: %s, by %s (%s)", reason, hold.Issuer, hold.Position)
 		if hold.Scope == "all" {
 			note += ", blocks every move"
+		}
+		if hold.Site != "" {
+			note += ", only at " + hold.Site
 		}
 		notes = append(notes, note)
 	}
@@ -67,6 +79,8 @@ func summarizeEvent(entry *nerovav1.Entry) string {
 		parts = append(parts, entry.Giver+" to "+entry.Receiver)
 	}
 	parts = appendLabeled(parts, "to ", entry.Transaction.GetDisclose().GetTo())
+	parts = appendLabeled(parts, "to ", entry.Transaction.GetAssignOperator().GetTo())
+	parts = appendLabeled(parts, "only at ", entry.Transaction.GetHold().GetHoldSite())
 	if status := entry.CustodyStatus; status != nil {
 		parts = append(parts, listEventParts(status.Event, status.WithOutsideParty, status.DetailsAccess)...)
 	} else {

@@ -54,7 +54,8 @@ The list has this company's containers, unless you pass --all, --holder, --owner
 	set.StringVar(&request.Holder, "holder", "", "only those that this `COMPANY` holds")
 	set.BoolVar(&isAll, "all", false, "list every company's containers")
 	set.BoolVar(&request.OnHold, "on-hold", false, "only those under a customs hold")
-	set.StringVar(&request.Owner, "owner", "", "only those whose prefix this `COMPANY` owns, or else that it registered")
+	set.StringVar(&request.Owner, "owner", "",
+		"only those that this `COMPANY` operates: as the assignee, the owner of the prefix, or else the registrant")
 	set.StringVar(&request.State, "state", "", "only those in this `STATE`: in-yard, departed or on-vessel")
 	set.StringVar(&request.Location, "location", "", "only those whose last event has this `UN/LOCODE`")
 	set.StringVar(&request.Facility, "facility", "", "only those whose last event has this facility `CODE`")

@@ -24,7 +24,7 @@ func newContainerQueryCommands(flags *globalFlags) []*cobra.Command {
 
 func newContainerShowCommand(flags *globalFlags) *cobra.Command {
 	return newReadCommand(flags, &cobra.Command{
-		Use: "show ID", Short: "Show who holds a container, with its offer and holds", Args: cobra.ExactArgs(1),
+		Use: "show ID", Short: "Show who holds a container, with its operator, offer and holds", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
 		container, err := call.GetContainer(ctx, &nerovav1.GetContainerRequest{
 			Container: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,

@@ -196,9 +196,15 @@ func (c *containerImport) resolveFacts(source reader) error {
 		}
 		facts[index] = fact
 	}
+	container, _, err := source.GetContainer(c.number)
+	if err != nil {
+		return fmt.Errorf("%w: %w", custody.ErrInconsistentRead, err)
+	}
 	config := source.Clock.Config
+	container.Number = c.number // It is empty before the registration.
 	parties := resolver.Parties{
-		Company: c.company, PrefixOwner: custody.FindPrefixOwner(config, c.number), IsMember: config.IsActiveMember,
+		Company: c.company, Operator: custody.GetOperator(source.GetState(), config, &container),
+		IsMember: config.IsActiveMember,
 	}
 	moves, err := parties.ResolveKinds(source.ctx, facts, source.sources, rejectedIDs...)
 	if err != nil {

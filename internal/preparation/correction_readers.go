@@ -24,6 +24,9 @@ func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container,
 	if err != nil {
 		return err
 	}
+	// The contract sees only the index of target, and not that of its offer, or the time of a late movement.
+	next.omitsOperator = slices.ContainsFunc(sources.Entries,
+		func(source custody.HistoryEntry) bool { return p.forecast.PrecedesOperator(&source) })
 	readers, isSealed, err := p.listEventReaders(container, sources.Entries)
 	if next.readers = append(next.readers, readers...); isSealed || err != nil {
 		return err
@@ -36,7 +39,7 @@ func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container,
 	case target.Output.Action == custody.ActionMoved:
 		// The movement has no readers of its own, so they are those that it would have had with details.
 		giver, err := p.findGiver(container, cmp.Or(target.GetEndingTransferIndex(), target.Index))
-		next.readers = append(next.readers, giver)
+		next.readers = append(next.readers, p.forecast.SelectReadingGiver(container, giver, target))
 		return err
 	}
 	return err
@@ -132,22 +135,23 @@ func (p *pass) listInvolvedRecipients(container *custody.Container, entry *custo
 	if !entry.Operation.DisclosesToInvolved {
 		return nil, nil
 	}
-	config, err := p.forecast.GetConfig(entry.Index)
-	if err != nil {
+	config, configErr := p.forecast.GetConfig(entry.Index)
+	assigned, err := p.forecast.FindOperatorAt(container.Number, entry.Index)
+	if err = cmp.Or(configErr, err); err != nil {
 		return nil, err
 	}
-	owner := custody.FindPrefixOwner(config, container.Number)
-	// The prefixes of participants can change within the epoch of config.
-	if isRecipient, err := p.forecast.IsDisclosedBySender(entry, owner); err != nil {
+	operator := cmp.Or(assigned, custody.FindPrefixOwner(config, container.Number))
+	// The prefixes of participants can change within the epoch of config, and the contract can omit the operator.
+	if isRecipient, err := p.forecast.IsDisclosedBySender(entry, operator); err != nil {
 		return nil, err
 	} else if !isRecipient {
-		owner = ""
+		operator = ""
 	}
 	if entry.Origin != entry.Output.Holder || !entry.Operation.Kind.IsDisclosedAfterCommit() {
-		return []string{owner}, nil
+		return []string{operator}, nil
 	}
 	giver, err := p.findGiver(container, entry.Index)
-	return []string{owner, giver}, err
+	return []string{operator, p.forecast.SelectReadingGiver(container, giver, entry)}, err
 }
 
 // appendRecipients is custody.Forecast.AppendRecipients with a normalized result.
@@ -181,7 +185,7 @@ func (p *pass) checkCorrectionReaders(next *item, container *custody.Container, 
 	readers, isSealed, err := p.listEventReaders(container, sources.Entries)
 	readers = append(readers, listParties(target)...)
 	if custody.IsForecastIndex(target.Index) && target.Operation.Visibility == custody.VisibilityInvolved {
-		readers = append(readers, custody.FindPrefixOwner(p.forecast.Clock.Config, container.Number))
+		readers = append(readers, p.forecast.GetOperator(container))
 	}
 	isNew := func(reader string) bool { return !slices.Contains(readers, reader) }
 	if err == nil && isSealed &&

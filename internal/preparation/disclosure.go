@@ -128,7 +128,7 @@ func (p *pass) limitRecipients(next *item, container *custody.Container, sources
 	}
 	maxDisclosureCount := custody.UnlimitedEdits
 	if !slices.Contains(readers, recipient) {
-		readers = append(readers, recipient, custody.FindPrefixOwner(config, container.Number))
+		readers = append(readers, recipient, p.forecast.GetOperator(container))
 		maxDisclosureCount = 1 + groupkey.MaxReaderCount - len(normalizeReaders(readers, config))
 	}
 	if maxDisclosureCount > 0 {

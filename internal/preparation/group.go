@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
@@ -87,7 +88,7 @@ func (p *Preparer) claimGroup(head *turn) []*turn {
 // prepareGroup returns the completed items of the first turns of group, or the failure of the very first.
 func (p *Preparer) prepareGroup(group []*turn, held *slot) (prepared [][]item, _ error) {
 	head := group[0].backgroundRequest
-	if err := p.checkRuleVersion(service.ErrUnavailable); err != nil {
+	if err := p.checkRuleVersion(service.ErrUnavailable, consortium.RuleVersion5); err != nil {
 		return nil, err // An offline recovery has abandoned the upgrade.
 	}
 	// The cause of a failure ends up alone.

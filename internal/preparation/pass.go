@@ -86,6 +86,7 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasDependent bool) 
 	var container custody.Container
 	if operation.Container != "" {
 		p.query.GroupReads(func() { container, err = p.forecast.GetContainer(operation.Container) })
+		next.operator = p.forecast.GetOperator(&container)
 	}
 	switch {
 	case err != nil:
@@ -186,7 +187,8 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 	}
 	// The readers are those of a timely report, which do not include the present holder, nor its giver.
 	if operation.Visibility == custody.VisibilityInvolved {
-		next.readers = []string{ended.Giver}
+		movement := custody.HistoryEntry{Operation: *operation, Output: custody.Output{Reference: ended.TransferIndex}}
+		next.readers = []string{p.forecast.SelectReadingGiver(container, ended.Giver, &movement)}
 	}
 	return err
 }
@@ -295,7 +297,7 @@ func (p *pass) isForbiddenCorrection(operation *custody.Operation, container *cu
 		latest, err := p.forecast.FindHolderChange(container, container.HolderIndex+1)
 		return latest.Index != operation.Reference, err
 	}
-	if container.Holder != p.Opener.Company || len(container.Holds) == 0 {
+	if container.Holder != p.Opener.Company || !container.IsHeld(p.forecast.Clock.Config) {
 		return false, nil
 	}
 	prediction, err := p.forecast.Predict(p.Opener.Company, operation)

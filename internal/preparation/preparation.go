@@ -75,6 +75,10 @@ type item struct {
 	namedCompany string
 	// readers are those that the state or the history adds.
 	readers []string
+	// operator is the container's operator, or "" if the node has not read the container.
+	operator string
+	// omitsOperator means that the operation corrects an event from before that operator's time.
+	omitsOperator bool
 	// predictedCode is that of the rejection that the node has predicted, or empty.
 	predictedCode string
 	// isRejectionExpected means that the operation cannot commit, and so has only the readers that it names.
@@ -89,7 +93,8 @@ type item struct {
 // never waits. A request that needs the shared state is prepared in the background, and may then pass a refusal to
 // done. Requests for one container keep their order.
 func (p *Preparer) Submit(request service.Request, timeout time.Duration, done func(service.Response, error)) error {
-	items, mayWrite := listItems(request.Transactions), p.mayWriteCustody()
+	items := listItems(request.Transactions)
+	mayWrite := p.Service.GetProgress().Keyring.Config.HasRuleVersion(findRequiredVersion(items))
 	if len(items) == 0 && (mayWrite || !hasCustodyTransaction(request.Transactions)) {
 		return p.Service.Submit(request, timeout, done)
 	}
@@ -196,7 +201,7 @@ func (p *Preparer) sealRequest(request *service.Request, items []item, isDryRun 
 		var err error
 		if needsSealing(&next.operation) {
 			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
-			p.requestDisclosures(&next.operation, progress.Keyring.Config, readers)
+			p.requestDisclosures(next, progress.Keyring.Config, readers)
 			if err = checkReaderCount(next, progress.Keyring.Config, readers); err == nil {
 				buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
 			}

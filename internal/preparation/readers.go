@@ -52,17 +52,26 @@ func readersDependOnOutcome(operation *custody.Operation, config *consortium.Con
 	return needsSealing(operation) && (namesNonMember || isCorrection(operation) || hasUnnamedReaders(operation, config))
 }
 
-// requestDisclosures makes the contract queue the automatic disclosures of operation, which is about to be encrypted
-// for readers. The prefix's owner gets the key after the commit, unless it is one of those.
-func (p *Preparer) requestDisclosures(operation *custody.Operation, config *consortium.Config, readers []string) {
+// getExpectedOperator returns the company that is likely to be the operator at the commit. The contract decides that.
+func (i *item) getExpectedOperator(config *consortium.Config) string {
+	if i.operator != "" {
+		return i.operator
+	}
+	return custody.FindPrefixOwner(config, i.operation.Container)
+}
+
+// requestDisclosures makes the contract queue the automatic disclosures of next, which is about to be encrypted for
+// readers. The operator gets the key after the commit, unless it is one of those.
+func (p *Preparer) requestDisclosures(next *item, config *consortium.Config, readers []string) {
+	operation := &next.operation
 	operation.OmitsPrefixOwner, operation.PrefixOwnerID = false, 0
-	operation.DisclosesToInvolved = operation.Visibility == custody.VisibilityInvolved
+	operation.DisclosesToInvolved = operation.Visibility == custody.VisibilityInvolved && !next.omitsOperator
 	if !operation.DisclosesToInvolved || operation.Kind.IsDisclosedAfterCommit() {
 		return
 	}
-	if owner := custody.FindPrefixOwner(config, operation.Container); slices.Contains(readers, owner) &&
-		owner != p.Opener.Company && owner != operation.Company {
-		operation.PrefixOwnerID = config.GetMemberID(owner)
+	if operator := next.getExpectedOperator(config); slices.Contains(readers, operator) &&
+		operator != p.Opener.Company && operator != operation.Company {
+		operation.PrefixOwnerID = config.GetMemberID(operator)
 	}
 }
 
@@ -76,14 +85,14 @@ func listReaders(readers []string, sender string, config *consortium.Config, nex
 	return normalizeReaders(readers, config)
 }
 
-// checkReaderCount applies the limit of a grant to readers and to the prefix's owner, if that gets the key after
+// checkReaderCount applies the limit of a grant to readers and to the operator, if that gets the key after
 // the commit. A default correction is encrypted for all of them.
 func checkReaderCount(next *item, config *consortium.Config, readers []string) error {
 	if len(readers) != groupkey.MaxReaderCount || !next.operation.DisclosesToInvolved || next.isRejectionExpected {
 		return nil // The grant checks a longer list.
 	}
-	withOwner := append(slices.Clone(readers), custody.FindPrefixOwner(config, next.operation.Container))
-	return groupkey.CheckReaderCount(len(normalizeReaders(withOwner, config)))
+	withOperator := append(slices.Clone(readers), next.getExpectedOperator(config))
+	return groupkey.CheckReaderCount(len(normalizeReaders(withOperator, config)))
 }
 
 // normalizeReaders sorts readers, and removes repetitions and the names of no member.
@@ -102,7 +111,7 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 	case isHolder && (kind == custody.KindMovement || kind == custody.KindRemark):
 		if operation.Visibility == custody.VisibilityInvolved && next.readers == nil {
 			giver, err := p.forecast.FindPreviousHolder(container)
-			if next.readers = []string{giver}; kind == custody.KindMovement {
+			if next.readers = []string{p.forecast.SelectReadingGiver(container, giver, nil)}; kind == custody.KindMovement {
 				p.pinCustody(operation, container, giver)
 			}
 			return err

@@ -27,14 +27,28 @@ func hasCustodyTransaction(transactions []ledger.Transaction) bool {
 	return slices.ContainsFunc(transactions, func(next ledger.Transaction) bool { return next.Contract == custody.Name })
 }
 
-// checkRuleVersion returns an error that wraps kind unless mayWriteCustody.
-func (p *Preparer) checkRuleVersion(kind error) error {
-	if p.mayWriteCustody() {
+// findRequiredVersion returns the first rule version under which a node sends all of items.
+func findRequiredVersion(items []item) int {
+	version := consortium.RuleVersion5
+	for index := range items {
+		if operation := &items[index].operation; operation.GetName() != "" { // Every version rejects an unknown subtype.
+			version = max(version, operation.GetFirstRuleVersion())
+		}
+	}
+	return version
+}
+
+// checkRuleVersion returns an error that wraps kind unless the consortium runs at least requiredVersion.
+func (p *Preparer) checkRuleVersion(kind error, requiredVersion int) error {
+	config, subject := p.Service.GetProgress().Keyring.Config, "custody writes"
+	if config.HasRuleVersion(requiredVersion) {
 		return nil
 	}
-	return fmt.Errorf(`%w: custody writes need rule version %d, but the consortium runs rule version %d; `+
-		`its voters must run "nerova governance upgrade-rules"`,
-		kind, consortium.RuleVersion5, p.Service.GetProgress().Keyring.Config.Version)
+	if requiredVersion > consortium.RuleVersion5 {
+		subject = "operators, and holds at one site or role,"
+	}
+	return fmt.Errorf(`%w: %s need rule version %d, but the consortium runs rule version %d; `+
+		`its voters must run "nerova governance upgrade-rules"`, kind, subject, requiredVersion, config.Version)
 }
 
 // submitIfUpgraded submits r if a confirmation shows an upgrade that the node had missed. The confirmation follows any
@@ -46,7 +60,7 @@ func (p *Preparer) submitIfUpgraded(r *backgroundRequest) {
 	if p.ConfirmState(ctx, r.arrivalTime) != nil {
 		kind = service.ErrUnavailable
 	}
-	if err := p.checkRuleVersion(kind); err != nil {
+	if err := p.checkRuleVersion(kind, findRequiredVersion(r.items)); err != nil {
 		p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
 		return
 	}

@@ -53,6 +53,14 @@ func (x *Transaction) GetCustody() (operationName string, arguments *CustodyOper
 		return "retract", operation.Retract
 	case *Transaction_Disclose:
 		return "disclose", operation.Disclose
+	case *Transaction_AssignOperator:
+		return "assign_operator", operation.AssignOperator
+	case *Transaction_AcceptOperator:
+		return "accept_operator", operation.AcceptOperator
+	case *Transaction_CancelOperator:
+		return "cancel_operator", operation.CancelOperator
+	case *Transaction_EndOperator:
+		return "end_operator", operation.EndOperator
 	}
 	return "", nil
 }

@@ -85,7 +85,8 @@ func (DetailsAccess) EnumDescriptor() ([]byte, []int) {
 }
 
 // CustodyOperation holds the arguments of any custody operation; Transaction says which each takes. All
-// but agree and revoke need container, and all but those, confirm_correction and disclose take the event fields.
+// but agree and revoke need container, and all but those, confirm_correction, disclose and the operations on the
+// operator take the event fields.
 //
 // The details are location, load, seals, remark, outside_party, vessel, voyage, facility and clear_fields.
 // The node encrypts them for the entry's readers. Every member of the consortium sees the other fields.
@@ -93,7 +94,7 @@ type CustodyOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ISO 6346 or ILU number. Case, spaces, hyphens and slashes are ignored.
 	Container string `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
-	// The receiver of a handoff, or the recipient of a disclosure.
+	// The receiver of a handoff, the recipient of a disclosure, or the assignee of assign_operator.
 	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// The other party of an agreement, a correction or a receive, or the sender of the request to answer.
 	Company string `protobuf:"bytes,3,opt,name=company,proto3" json:"company,omitempty"`
@@ -135,13 +136,15 @@ type CustodyOperation struct {
 	Immediate bool `protobuf:"varint,21,opt,name=immediate,proto3" json:"immediate,omitempty"`
 	// What a hold blocks: "departure", the default, lets the container arrive; "all" blocks every move.
 	HoldScope string `protobuf:"bytes,22,opt,name=hold_scope,json=holdScope,proto3" json:"hold_scope,omitempty"`
+	// From rule version 6 on, makes a hold apply only while the holder is this company, or has the role in "role:NAME".
+	HoldSite string `protobuf:"bytes,27,opt,name=hold_site,json=holdSite,proto3" json:"hold_site,omitempty"`
 	// Makes agree or revoke concern company's right to report that it received containers from the sender.
 	ReceiverReports bool `protobuf:"varint,23,opt,name=receiver_reports,json=receiverReports,proto3" json:"receiver_reports,omitempty"`
 	// Members that can read the details, beside the default readers. An entry lists all of its readers, apart from
 	// the recipients of disclosures.
 	Readers []string `protobuf:"bytes,24,rep,name=readers,proto3" json:"readers,omitempty"`
-	// Who reads the details beside readers. The default, "involved", is the parties, the owner of the container's
-	// prefix and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
+	// Who reads the details beside readers. The default, "involved", is the parties, the container's operator
+	// and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
 	Visibility string `protobuf:"bytes,25,opt,name=visibility,proto3" json:"visibility,omitempty"`
 	// Lets disclose reveal details that were since cleared, replaced or withdrawn. Without it, such a disclosure is refused.
 	IncludeSuperseded bool `protobuf:"varint,26,opt,name=include_superseded,json=includeSuperseded,proto3" json:"include_superseded,omitempty"`
@@ -333,6 +336,13 @@ func (x *CustodyOperation) GetHoldScope() string {
 	return ""
 }
 
+func (x *CustodyOperation) GetHoldSite() string {
+	if x != nil {
+		return x.HoldSite
+	}
+	return ""
+}
+
 func (x *CustodyOperation) GetReceiverReports() bool {
 	if x != nil {
 		return x.ReceiverReports
@@ -486,6 +496,10 @@ type Container struct {
 	DetailsAccess DetailsAccess `protobuf:"varint,11,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
 	// The reports of receivers that await the holder's answer.
 	Requests []*TransferRequest `protobuf:"bytes,12,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The company that has accepted to operate the container. Empty for the default, which is the owner of its prefix.
+	Operator string `protobuf:"bytes,23,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The assignment that awaits an answer, unless it can no longer be accepted and is not uncertain.
+	Assignment *Assignment `protobuf:"bytes,24,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Only ListContainers sets this and the next fields, which ContainerSummary describes.
 	Owner         string                 `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
 	State         string                 `protobuf:"bytes,14,opt,name=state,proto3" json:"state,omitempty"`
@@ -615,6 +629,20 @@ func (x *Container) GetRequests() []*TransferRequest {
 	return nil
 }
 
+func (x *Container) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Container) GetAssignment() *Assignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
 func (x *Container) GetOwner() string {
 	if x != nil {
 		return x.Owner
@@ -689,7 +717,7 @@ func (x *Container) GetInYardSince() *timestamppb.Timestamp {
 type ContainerSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	// The company that has reserved the container's prefix, or else the one that registered it.
+	// The container's assigned operator, or else the company that has reserved its prefix, or else its registrant.
 	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	// "on-vessel" after a LOAD, "departed" after a GTOT or a PICK or with an outside party, and otherwise "in-yard".
 	// Empty, like held_since, if the history is too long or unavailable.
@@ -1332,6 +1360,85 @@ func (x *Offer) GetExpiry() *timestamppb.Timestamp {
 	return nil
 }
 
+// Assignment is an offer to become a container's operator.
+type Assignment struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Assigner string                 `protobuf:"bytes,2,opt,name=assigner,proto3" json:"assigner,omitempty"`
+	To       string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Expiry   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// An offline recovery can have lost an acceptance, so no company reads as the operator until this assignment, or one
+	// that replaces it, is accepted or cancelled.
+	Uncertain     bool `protobuf:"varint,5,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Assignment) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *Assignment) GetAssigner() string {
+	if x != nil {
+		return x.Assigner
+	}
+	return ""
+}
+
+func (x *Assignment) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Assignment) GetExpiry() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Assignment) GetUncertain() bool {
+	if x != nil {
+		return x.Uncertain
+	}
+	return false
+}
+
 // Hold is an open customs hold.
 type Hold struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1342,13 +1449,15 @@ type Hold struct {
 	Scope string `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
 	// The access to reason.
 	DetailsAccess DetailsAccess `protobuf:"varint,5,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
+	// The company, or "role:NAME", that must be the holder for the hold to apply. Empty for every holder.
+	Site          string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	mi := &file_nerova_v1_custody_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1469,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	mi := &file_nerova_v1_custody_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1482,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hold) GetPosition() string {
@@ -1411,6 +1520,13 @@ func (x *Hold) GetDetailsAccess() DetailsAccess {
 	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
 }
 
+func (x *Hold) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 // Correction is a proposed correction that awaits its counterparty.
 type Correction struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1427,7 +1543,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[10]
+	mi := &file_nerova_v1_custody_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1555,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[10]
+	mi := &file_nerova_v1_custody_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1568,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Correction) GetPosition() string {
@@ -1515,7 +1631,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[11]
+	mi := &file_nerova_v1_custody_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1643,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[11]
+	mi := &file_nerova_v1_custody_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1656,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Agreement) GetGiver() string {
@@ -1568,7 +1684,7 @@ type GetContainerRequest struct {
 
 func (x *GetContainerRequest) Reset() {
 	*x = GetContainerRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[12]
+	mi := &file_nerova_v1_custody_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1696,7 @@ func (x *GetContainerRequest) String() string {
 func (*GetContainerRequest) ProtoMessage() {}
 
 func (x *GetContainerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[12]
+	mi := &file_nerova_v1_custody_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1709,7 @@ func (x *GetContainerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContainerRequest.ProtoReflect.Descriptor instead.
 func (*GetContainerRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetContainerRequest) GetContainer() string {
@@ -1623,11 +1739,13 @@ type ListContainersRequest struct {
 	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Only the containers with an open offer to this company. Excludes holder, requested and on_hold.
 	OfferedTo string `protobuf:"bytes,2,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
+	// Only the containers with an assignment to this company. Excludes offered_to, requested and on_hold.
+	AssignedTo string `protobuf:"bytes,17,opt,name=assigned_to,json=assignedTo,proto3" json:"assigned_to,omitempty"`
 	// Only the containers of holder that have an open request.
 	Requested bool `protobuf:"varint,3,opt,name=requested,proto3" json:"requested,omitempty"`
-	// Only the containers under a customs hold.
+	// Only the containers with an open customs hold, also one for a site that does not have them.
 	OnHold bool `protobuf:"varint,4,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
-	// Only the containers whose prefix this company has reserved, or that it registered with an unreserved prefix.
+	// Only the containers with this ContainerSummary.owner, which is the operator if there is one.
 	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// "in-yard", "departed" or "on-vessel".
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
@@ -1651,7 +1769,7 @@ type ListContainersRequest struct {
 
 func (x *ListContainersRequest) Reset() {
 	*x = ListContainersRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[13]
+	mi := &file_nerova_v1_custody_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1781,7 @@ func (x *ListContainersRequest) String() string {
 func (*ListContainersRequest) ProtoMessage() {}
 
 func (x *ListContainersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[13]
+	mi := &file_nerova_v1_custody_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1794,7 @@ func (x *ListContainersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContainersRequest.ProtoReflect.Descriptor instead.
 func (*ListContainersRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListContainersRequest) GetHolder() string {
@@ -1689,6 +1807,13 @@ func (x *ListContainersRequest) GetHolder() string {
 func (x *ListContainersRequest) GetOfferedTo() string {
 	if x != nil {
 		return x.OfferedTo
+	}
+	return ""
+}
+
+func (x *ListContainersRequest) GetAssignedTo() string {
+	if x != nil {
+		return x.AssignedTo
 	}
 	return ""
 }
@@ -1810,7 +1935,7 @@ type ListContainersResponse struct {
 
 func (x *ListContainersResponse) Reset() {
 	*x = ListContainersResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[14]
+	mi := &file_nerova_v1_custody_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1947,7 @@ func (x *ListContainersResponse) String() string {
 func (*ListContainersResponse) ProtoMessage() {}
 
 func (x *ListContainersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[14]
+	mi := &file_nerova_v1_custody_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1960,7 @@ func (x *ListContainersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContainersResponse.ProtoReflect.Descriptor instead.
 func (*ListContainersResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{14}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListContainersResponse) GetContainers() []*Container {
@@ -1888,7 +2013,7 @@ type ListCorrectionsRequest struct {
 
 func (x *ListCorrectionsRequest) Reset() {
 	*x = ListCorrectionsRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[15]
+	mi := &file_nerova_v1_custody_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2025,7 @@ func (x *ListCorrectionsRequest) String() string {
 func (*ListCorrectionsRequest) ProtoMessage() {}
 
 func (x *ListCorrectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[15]
+	mi := &file_nerova_v1_custody_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2038,7 @@ func (x *ListCorrectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCorrectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCorrectionsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{15}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCorrectionsRequest) GetCompany() string {
@@ -1962,7 +2087,7 @@ type ListCorrectionsResponse struct {
 
 func (x *ListCorrectionsResponse) Reset() {
 	*x = ListCorrectionsResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[16]
+	mi := &file_nerova_v1_custody_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2099,7 @@ func (x *ListCorrectionsResponse) String() string {
 func (*ListCorrectionsResponse) ProtoMessage() {}
 
 func (x *ListCorrectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[16]
+	mi := &file_nerova_v1_custody_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2112,7 @@ func (x *ListCorrectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCorrectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCorrectionsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{16}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListCorrectionsResponse) GetCorrections() []*Correction {
@@ -2016,7 +2141,7 @@ type ListAgreementsRequest struct {
 
 func (x *ListAgreementsRequest) Reset() {
 	*x = ListAgreementsRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[17]
+	mi := &file_nerova_v1_custody_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2153,7 @@ func (x *ListAgreementsRequest) String() string {
 func (*ListAgreementsRequest) ProtoMessage() {}
 
 func (x *ListAgreementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[17]
+	mi := &file_nerova_v1_custody_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2166,7 @@ func (x *ListAgreementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAgreementsRequest.ProtoReflect.Descriptor instead.
 func (*ListAgreementsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{17}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListAgreementsRequest) GetCompany() string {
@@ -2079,7 +2204,7 @@ type ListAgreementsResponse struct {
 
 func (x *ListAgreementsResponse) Reset() {
 	*x = ListAgreementsResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[18]
+	mi := &file_nerova_v1_custody_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2216,7 @@ func (x *ListAgreementsResponse) String() string {
 func (*ListAgreementsResponse) ProtoMessage() {}
 
 func (x *ListAgreementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[18]
+	mi := &file_nerova_v1_custody_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2229,7 @@ func (x *ListAgreementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAgreementsResponse.ProtoReflect.Descriptor instead.
 func (*ListAgreementsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{18}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListAgreementsResponse) GetAgreements() []*Agreement {
@@ -2132,7 +2257,7 @@ var File_nerova_v1_custody_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\n" +
-	"\x17nerova/v1/custody.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xec\x06\n" +
+	"\x17nerova/v1/custody.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\a\n" +
 	"\x10CustodyOperation\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
@@ -2159,7 +2284,8 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\fclear_fields\x18\x14 \x03(\tR\vclearFields\x12\x1c\n" +
 	"\timmediate\x18\x15 \x01(\bR\timmediate\x12\x1d\n" +
 	"\n" +
-	"hold_scope\x18\x16 \x01(\tR\tholdScope\x12)\n" +
+	"hold_scope\x18\x16 \x01(\tR\tholdScope\x12\x1b\n" +
+	"\thold_site\x18\x1b \x01(\tR\bholdSite\x12)\n" +
 	"\x10receiver_reports\x18\x17 \x01(\bR\x0freceiverReports\x12\x18\n" +
 	"\areaders\x18\x18 \x03(\tR\areaders\x12\x1e\n" +
 	"\n" +
@@ -2175,7 +2301,7 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x05event\x18\x04 \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\x12\x1c\n" +
 	"\teffective\x18\x05 \x01(\bR\teffective\x12?\n" +
 	"\x0edetails_access\x18\x06 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
-	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xb0\x06\n" +
+	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\x83\a\n" +
 	"\tContainer\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -2189,7 +2315,11 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x12with_outside_party\x18\n" +
 	" \x01(\bR\x10withOutsideParty\x12?\n" +
 	"\x0edetails_access\x18\v \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x126\n" +
-	"\brequests\x18\f \x03(\v2\x1a.nerova.v1.TransferRequestR\brequests\x12\x14\n" +
+	"\brequests\x18\f \x03(\v2\x1a.nerova.v1.TransferRequestR\brequests\x12\x1a\n" +
+	"\boperator\x18\x17 \x01(\tR\boperator\x125\n" +
+	"\n" +
+	"assignment\x18\x18 \x01(\v2\x15.nerova.v1.AssignmentR\n" +
+	"assignment\x12\x14\n" +
 	"\x05owner\x18\r \x01(\tR\x05owner\x12\x14\n" +
 	"\x05state\x18\x0e \x01(\tR\x05state\x129\n" +
 	"\n" +
@@ -2267,13 +2397,21 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x05Offer\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x122\n" +
-	"\x06expiry\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\"\xa9\x01\n" +
+	"\x06expiry\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\"\xa6\x01\n" +
+	"\n" +
+	"Assignment\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1a\n" +
+	"\bassigner\x18\x02 \x01(\tR\bassigner\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x122\n" +
+	"\x06expiry\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\x12\x1c\n" +
+	"\tuncertain\x18\x05 \x01(\bR\tuncertain\"\xbd\x01\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05scope\x18\x04 \x01(\tR\x05scope\x12?\n" +
-	"\x0edetails_access\x18\x05 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\"\xff\x01\n" +
+	"\x0edetails_access\x18\x05 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\"\xff\x01\n" +
 	"\n" +
 	"Correction\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1c\n" +
@@ -2289,11 +2427,13 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x13GetContainerRequest\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xfd\x03\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x9e\x04\n" +
 	"\x15ListContainersRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1d\n" +
 	"\n" +
-	"offered_to\x18\x02 \x01(\tR\tofferedTo\x12\x1c\n" +
+	"offered_to\x18\x02 \x01(\tR\tofferedTo\x12\x1f\n" +
+	"\vassigned_to\x18\x11 \x01(\tR\n" +
+	"assignedTo\x12\x1c\n" +
 	"\trequested\x18\x03 \x01(\bR\trequested\x12\x17\n" +
 	"\aon_hold\x18\x04 \x01(\bR\x06onHold\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
@@ -2358,7 +2498,7 @@ func file_nerova_v1_custody_proto_rawDescGZIP() []byte {
 }
 
 var file_nerova_v1_custody_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nerova_v1_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_nerova_v1_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_nerova_v1_custody_proto_goTypes = []any{
 	(DetailsAccess)(0),              // 0: nerova.v1.DetailsAccess
 	(*CustodyOperation)(nil),        // 1: nerova.v1.CustodyOperation
@@ -2370,52 +2510,55 @@ var file_nerova_v1_custody_proto_goTypes = []any{
 	(*RowChange)(nil),               // 7: nerova.v1.RowChange
 	(*TransferRequest)(nil),         // 8: nerova.v1.TransferRequest
 	(*Offer)(nil),                   // 9: nerova.v1.Offer
-	(*Hold)(nil),                    // 10: nerova.v1.Hold
-	(*Correction)(nil),              // 11: nerova.v1.Correction
-	(*Agreement)(nil),               // 12: nerova.v1.Agreement
-	(*GetContainerRequest)(nil),     // 13: nerova.v1.GetContainerRequest
-	(*ListContainersRequest)(nil),   // 14: nerova.v1.ListContainersRequest
-	(*ListContainersResponse)(nil),  // 15: nerova.v1.ListContainersResponse
-	(*ListCorrectionsRequest)(nil),  // 16: nerova.v1.ListCorrectionsRequest
-	(*ListCorrectionsResponse)(nil), // 17: nerova.v1.ListCorrectionsResponse
-	(*ListAgreementsRequest)(nil),   // 18: nerova.v1.ListAgreementsRequest
-	(*ListAgreementsResponse)(nil),  // 19: nerova.v1.ListAgreementsResponse
-	(*timestamppb.Timestamp)(nil),   // 20: google.protobuf.Timestamp
+	(*Assignment)(nil),              // 10: nerova.v1.Assignment
+	(*Hold)(nil),                    // 11: nerova.v1.Hold
+	(*Correction)(nil),              // 12: nerova.v1.Correction
+	(*Agreement)(nil),               // 13: nerova.v1.Agreement
+	(*GetContainerRequest)(nil),     // 14: nerova.v1.GetContainerRequest
+	(*ListContainersRequest)(nil),   // 15: nerova.v1.ListContainersRequest
+	(*ListContainersResponse)(nil),  // 16: nerova.v1.ListContainersResponse
+	(*ListCorrectionsRequest)(nil),  // 17: nerova.v1.ListCorrectionsRequest
+	(*ListCorrectionsResponse)(nil), // 18: nerova.v1.ListCorrectionsResponse
+	(*ListAgreementsRequest)(nil),   // 19: nerova.v1.ListAgreementsRequest
+	(*ListAgreementsResponse)(nil),  // 20: nerova.v1.ListAgreementsResponse
+	(*timestamppb.Timestamp)(nil),   // 21: google.protobuf.Timestamp
 }
 var file_nerova_v1_custody_proto_depIdxs = []int32{
-	20, // 0: nerova.v1.CustodyOperation.deadline:type_name -> google.protobuf.Timestamp
-	20, // 1: nerova.v1.CustodyOperation.offer_expiry:type_name -> google.protobuf.Timestamp
+	21, // 0: nerova.v1.CustodyOperation.deadline:type_name -> google.protobuf.Timestamp
+	21, // 1: nerova.v1.CustodyOperation.offer_expiry:type_name -> google.protobuf.Timestamp
 	1,  // 2: nerova.v1.CustodyStatus.event:type_name -> nerova.v1.CustodyOperation
 	0,  // 3: nerova.v1.CustodyStatus.details_access:type_name -> nerova.v1.DetailsAccess
 	9,  // 4: nerova.v1.Container.offer:type_name -> nerova.v1.Offer
-	10, // 5: nerova.v1.Container.holds:type_name -> nerova.v1.Hold
+	11, // 5: nerova.v1.Container.holds:type_name -> nerova.v1.Hold
 	0,  // 6: nerova.v1.Container.details_access:type_name -> nerova.v1.DetailsAccess
 	8,  // 7: nerova.v1.Container.requests:type_name -> nerova.v1.TransferRequest
-	20, // 8: nerova.v1.Container.held_since:type_name -> google.protobuf.Timestamp
-	5,  // 9: nerova.v1.Container.last_event:type_name -> nerova.v1.LastEvent
-	20, // 10: nerova.v1.Container.in_yard_since:type_name -> google.protobuf.Timestamp
-	20, // 11: nerova.v1.ContainerSummary.held_since:type_name -> google.protobuf.Timestamp
-	5,  // 12: nerova.v1.ContainerSummary.last_event:type_name -> nerova.v1.LastEvent
-	20, // 13: nerova.v1.ContainerSummary.in_yard_since:type_name -> google.protobuf.Timestamp
-	0,  // 14: nerova.v1.LastEvent.details_access:type_name -> nerova.v1.DetailsAccess
-	20, // 15: nerova.v1.Event.commit_time:type_name -> google.protobuf.Timestamp
-	0,  // 16: nerova.v1.Event.details_access:type_name -> nerova.v1.DetailsAccess
-	6,  // 17: nerova.v1.RowChange.event:type_name -> nerova.v1.Event
-	10, // 18: nerova.v1.RowChange.hold:type_name -> nerova.v1.Hold
-	4,  // 19: nerova.v1.RowChange.summary:type_name -> nerova.v1.ContainerSummary
-	20, // 20: nerova.v1.TransferRequest.expiry:type_name -> google.protobuf.Timestamp
-	20, // 21: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
-	0,  // 22: nerova.v1.Hold.details_access:type_name -> nerova.v1.DetailsAccess
-	20, // 23: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
-	3,  // 24: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
-	11, // 25: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
-	12, // 26: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
-	12, // 27: nerova.v1.ListAgreementsResponse.report_agreements:type_name -> nerova.v1.Agreement
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 8: nerova.v1.Container.assignment:type_name -> nerova.v1.Assignment
+	21, // 9: nerova.v1.Container.held_since:type_name -> google.protobuf.Timestamp
+	5,  // 10: nerova.v1.Container.last_event:type_name -> nerova.v1.LastEvent
+	21, // 11: nerova.v1.Container.in_yard_since:type_name -> google.protobuf.Timestamp
+	21, // 12: nerova.v1.ContainerSummary.held_since:type_name -> google.protobuf.Timestamp
+	5,  // 13: nerova.v1.ContainerSummary.last_event:type_name -> nerova.v1.LastEvent
+	21, // 14: nerova.v1.ContainerSummary.in_yard_since:type_name -> google.protobuf.Timestamp
+	0,  // 15: nerova.v1.LastEvent.details_access:type_name -> nerova.v1.DetailsAccess
+	21, // 16: nerova.v1.Event.commit_time:type_name -> google.protobuf.Timestamp
+	0,  // 17: nerova.v1.Event.details_access:type_name -> nerova.v1.DetailsAccess
+	6,  // 18: nerova.v1.RowChange.event:type_name -> nerova.v1.Event
+	11, // 19: nerova.v1.RowChange.hold:type_name -> nerova.v1.Hold
+	4,  // 20: nerova.v1.RowChange.summary:type_name -> nerova.v1.ContainerSummary
+	21, // 21: nerova.v1.TransferRequest.expiry:type_name -> google.protobuf.Timestamp
+	21, // 22: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
+	21, // 23: nerova.v1.Assignment.expiry:type_name -> google.protobuf.Timestamp
+	0,  // 24: nerova.v1.Hold.details_access:type_name -> nerova.v1.DetailsAccess
+	21, // 25: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
+	3,  // 26: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
+	12, // 27: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
+	13, // 28: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
+	13, // 29: nerova.v1.ListAgreementsResponse.report_agreements:type_name -> nerova.v1.Agreement
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_custody_proto_init() }
@@ -2430,7 +2573,7 @@ func file_nerova_v1_custody_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_custody_proto_rawDesc), len(file_nerova_v1_custody_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,6 +104,10 @@ type Transaction struct {
 	//	*Transaction_Receive
 	//	*Transaction_Retract
 	//	*Transaction_Disclose
+	//	*Transaction_AssignOperator
+	//	*Transaction_AcceptOperator
+	//	*Transaction_CancelOperator
+	//	*Transaction_EndOperator
 	//	*Transaction_Propose
 	//	*Transaction_Approve
 	//	*Transaction_Withdraw
@@ -348,6 +352,42 @@ func (x *Transaction) GetDisclose() *CustodyOperation {
 	return nil
 }
 
+func (x *Transaction) GetAssignOperator() *CustodyOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_AssignOperator); ok {
+			return x.AssignOperator
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetAcceptOperator() *CustodyOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_AcceptOperator); ok {
+			return x.AcceptOperator
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetCancelOperator() *CustodyOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_CancelOperator); ok {
+			return x.CancelOperator
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetEndOperator() *CustodyOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_EndOperator); ok {
+			return x.EndOperator
+		}
+	}
+	return nil
+}
+
 func (x *Transaction) GetPropose() *GovernanceOperation {
 	if x != nil {
 		if x, ok := x.Operation.(*Transaction_Propose); ok {
@@ -444,7 +484,7 @@ type Transaction_Revoke struct {
 }
 
 type Transaction_Hold struct {
-	// By a customs company. Stops the container from leaving; remark is the reason. Takes hold_scope.
+	// By a customs company. Stops the container from leaving; remark is the reason. Takes hold_scope and hold_site.
 	Hold *CustodyOperation `protobuf:"bytes,11,opt,name=hold,proto3,oneof"`
 }
 
@@ -502,6 +542,29 @@ type Transaction_Disclose struct {
 	// By a reader of the entry at reference. Lets the member in the field to read its details, and those of its
 	// corrections. Takes include_superseded.
 	Disclose *CustodyOperation `protobuf:"bytes,25,opt,name=disclose,proto3,oneof"`
+}
+
+type Transaction_AssignOperator struct {
+	// This and the next three need rule version 6. They take expected_version and deadline, and no event fields.
+	// By the operator, which by default is the owner of the container's prefix. Offers the member in the field to, such
+	// as a lessee, to become the operator, and replaces any open assignment. Without a reserved prefix, by the
+	// registrant while it is the holder.
+	AssignOperator *CustodyOperation `protobuf:"bytes,26,opt,name=assign_operator,json=assignOperator,proto3,oneof"`
+}
+
+type Transaction_AcceptOperator struct {
+	// By the assignee, within 7 days. Takes company, which must then be the assigner.
+	AcceptOperator *CustodyOperation `protobuf:"bytes,27,opt,name=accept_operator,json=acceptOperator,proto3,oneof"`
+}
+
+type Transaction_CancelOperator struct {
+	// By either party of the open assignment, to withdraw or decline it.
+	CancelOperator *CustodyOperation `protobuf:"bytes,28,opt,name=cancel_operator,json=cancelOperator,proto3,oneof"`
+}
+
+type Transaction_EndOperator struct {
+	// By the operator, to return to the default. By the owner only while it is the holder, or the operator is no member.
+	EndOperator *CustodyOperation `protobuf:"bytes,29,opt,name=end_operator,json=endOperator,proto3,oneof"`
 }
 
 type Transaction_Propose struct {
@@ -566,6 +629,14 @@ func (*Transaction_Receive) isTransaction_Operation() {}
 func (*Transaction_Retract) isTransaction_Operation() {}
 
 func (*Transaction_Disclose) isTransaction_Operation() {}
+
+func (*Transaction_AssignOperator) isTransaction_Operation() {}
+
+func (*Transaction_AcceptOperator) isTransaction_Operation() {}
+
+func (*Transaction_CancelOperator) isTransaction_Operation() {}
+
+func (*Transaction_EndOperator) isTransaction_Operation() {}
 
 func (*Transaction_Propose) isTransaction_Operation() {}
 
@@ -769,7 +840,7 @@ var File_nerova_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\xcf\v\n" +
+	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\xe9\r\n" +
 	"\vTransaction\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.nerova.v1.PutH\x00R\x03put\x12+\n" +
 	"\x06delete\x18\x02 \x01(\v2\x11.nerova.v1.DeleteH\x00R\x06delete\x12+\n" +
@@ -793,7 +864,11 @@ const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\x05annul\x18\x12 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x05annul\x127\n" +
 	"\areceive\x18\x13 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\areceive\x127\n" +
 	"\aretract\x18\x14 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\aretract\x129\n" +
-	"\bdisclose\x18\x19 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\bdisclose\x12:\n" +
+	"\bdisclose\x18\x19 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\bdisclose\x12F\n" +
+	"\x0fassign_operator\x18\x1a \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x0eassignOperator\x12F\n" +
+	"\x0faccept_operator\x18\x1b \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x0eacceptOperator\x12F\n" +
+	"\x0fcancel_operator\x18\x1c \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x0ecancelOperator\x12@\n" +
+	"\fend_operator\x18\x1d \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\vendOperator\x12:\n" +
 	"\apropose\x18\x1e \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\apropose\x12:\n" +
 	"\aapprove\x18\x1f \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\aapprove\x12<\n" +
 	"\bwithdraw\x18  \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\bwithdraw\x12-\n" +
@@ -871,17 +946,21 @@ var file_nerova_v1_transaction_proto_depIdxs = []int32{
 	8,  // 19: nerova.v1.Transaction.receive:type_name -> nerova.v1.CustodyOperation
 	8,  // 20: nerova.v1.Transaction.retract:type_name -> nerova.v1.CustodyOperation
 	8,  // 21: nerova.v1.Transaction.disclose:type_name -> nerova.v1.CustodyOperation
-	9,  // 22: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
-	9,  // 23: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
-	9,  // 24: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
-	2,  // 25: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
-	0,  // 26: nerova.v1.Result.status:type_name -> nerova.v1.Status
-	10, // 27: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 22: nerova.v1.Transaction.assign_operator:type_name -> nerova.v1.CustodyOperation
+	8,  // 23: nerova.v1.Transaction.accept_operator:type_name -> nerova.v1.CustodyOperation
+	8,  // 24: nerova.v1.Transaction.cancel_operator:type_name -> nerova.v1.CustodyOperation
+	8,  // 25: nerova.v1.Transaction.end_operator:type_name -> nerova.v1.CustodyOperation
+	9,  // 26: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
+	9,  // 27: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
+	9,  // 28: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
+	2,  // 29: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
+	0,  // 30: nerova.v1.Result.status:type_name -> nerova.v1.Status
+	10, // 31: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_transaction_proto_init() }
@@ -915,6 +994,10 @@ func file_nerova_v1_transaction_proto_init() {
 		(*Transaction_Receive)(nil),
 		(*Transaction_Retract)(nil),
 		(*Transaction_Disclose)(nil),
+		(*Transaction_AssignOperator)(nil),
+		(*Transaction_AcceptOperator)(nil),
+		(*Transaction_CancelOperator)(nil),
+		(*Transaction_EndOperator)(nil),
 		(*Transaction_Propose)(nil),
 		(*Transaction_Approve)(nil),
 		(*Transaction_Withdraw)(nil),

@@ -6,7 +6,10 @@
 // host discards its writes if the transaction is rejected, also by a later check of the custody contract.
 package extension
 
-import "github.com/nerova-freight/ledger/contract"
+import (
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+)
 
 // MaxDataBytes limits Operation.Data and Move.Data.
 const MaxDataBytes = 2048
@@ -14,25 +17,45 @@ const MaxDataBytes = 2048
 // Rules is the set of hooks. The Output of a committed Outcome becomes part of the entry's output.
 type Rules interface {
 	// ApplyOperation executes an operation of the rules' own. It leaves the container's holder and version unchanged.
+	// Its Output starts with the subtype.
 	ApplyOperation(ctx *Context, operation Operation) contract.Outcome
 	// CheckDeparture can reject a move that the custody contract and every hold allow. It also gets arrivals. So that
 	// other moves cost nothing, it gets a movement or a transfer only if that has Data, Context.HasRow is set, or the
 	// holder has set Context.ChecksOrigin. It gets every move with another Cause.
 	CheckDeparture(ctx *Context, move Move) contract.Outcome
 	// EndCustody runs before the holder changes, if Context.HasRow is set or cause is CauseAnnulment. After an
-	// annulment the container has no HasRow and no Operator, so the hook must delete all its rows.
-	EndCustody(ctx *Context, cause Cause)
+	// annulment the container has no HasRow and no Operator. The result becomes part of the entry's output.
+	EndCustody(ctx *Context, cause Cause) (output []byte)
 	// GetOperator returns the latest change of the operator of the container with the given number. An ordinary move
-	// calls it only if the operator is neither the default, nor the holder, nor the previous holder.
+	// calls it only if the operator is neither the default, nor the holder, nor the previous holder, or with HasRow.
 	GetOperator(state contract.Reader, number string) Operator
+	// ListContainerKeys returns the keys that state can have for the container with the given number.
+	ListContainerKeys(state contract.Reader, number string) [][]byte
 }
 
 // Operator is the company that takes the place of the prefix owner as a reader.
 type Operator struct {
 	// Name is empty for the default, which is the prefix owner.
 	Name string
-	// StartIndex is the entry that last changed the operator, or 0. It gets no correction of an earlier entry.
+	// StartIndex is the entry that last changed the operator, or 0. StartTime is its commit time in Unix milliseconds.
 	StartIndex uint64
+	StartTime  int64
+	// OpenIndex is the entry since which an assignment has been unanswered, or 0.
+	OpenIndex uint64
+}
+
+// StartsAfter reports whether the operator has changed since the entry at index, or since lateEventTime unless that is
+// 0. It then gets no correction of that entry, and no late movement with that ending transfer and event time.
+func (o Operator) StartsAfter(config *consortium.Config, index uint64, lateEventTime int64) bool {
+	return index < o.StartIndex ||
+		(lateEventTime != 0 && lateEventTime < config.GetCorrectedTime(o.StartIndex, o.StartTime))
+}
+
+// IsUncertain reports whether an offline recovery can have lost the acceptance of the unanswered assignment. No company
+// then reads as the operator, until the assignment is accepted or cancelled.
+func (o Operator) IsUncertain(config *consortium.Config) bool {
+	recoveries := config.Recoveries
+	return o.OpenIndex != 0 && len(recoveries) > 0 && o.OpenIndex < recoveries[len(recoveries)-1].Index
 }
 
 // Context is the environment of a hook. Its State holds only the rules' own keys.
@@ -56,6 +79,9 @@ type Context struct {
 	ChecksOrigin bool
 	// UsesAllowance counts an operation against its sender's limit of entries for a container that it does not hold.
 	UsesAllowance bool
+	// Counterparty is an operation's other party, and ResolvedIndex the entry that it answers. Its output has both.
+	Counterparty  string
+	ResolvedIndex uint64
 }
 
 // Operation is an operation of the rules' own.
@@ -134,7 +160,10 @@ func (None) CheckDeparture(_ *Context, move Move) contract.Outcome {
 }
 
 // EndCustody does nothing.
-func (None) EndCustody(*Context, Cause) {}
+func (None) EndCustody(*Context, Cause) []byte { return nil }
 
 // GetOperator returns the default.
 func (None) GetOperator(contract.Reader, string) Operator { return Operator{} }
+
+// ListContainerKeys returns no key.
+func (None) ListContainerKeys(contract.Reader, string) [][]byte { return nil }

@@ -56,8 +56,8 @@ func (x *Index) List(
 		source: source, filter: newMatcher(filter), visit: visit, last: after, deadline: time.Now().Add(maxPageTime),
 	}
 	var current *build
-	// The state has its own indexes of the few containers with offers, requests and holds.
-	if filter.OfferedTo == "" && !filter.IsRequested && !filter.IsOnHold {
+	// The state has its own indexes of the few containers with offers, assignments, requests and holds.
+	if filter.OfferedTo == "" && filter.AssignedTo == "" && !filter.IsRequested && !filter.IsOnHold {
 		current, l.IndexedSize = x.prepareBuild(ctx, source)
 	}
 	if current != nil {
@@ -137,6 +137,11 @@ func (l *listing) examineHistory() (err error) {
 	if (isAnnulled && (!l.filter.IsOnHold || l.filter.needsSummary())) ||
 		!matchesCompany(l.filter.Holder, row.Container.Holder) {
 		return nil
+	}
+	if l.filter.AssignedTo != "" {
+		if _, isAwaited, err := row.Container.LoadOperator(l.source.GetState(), l.source.Clock); !isAwaited {
+			return err
+		}
 	}
 	l.historyCount++
 	defer func() {

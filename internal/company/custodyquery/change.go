@@ -24,7 +24,7 @@ const (
 // ChangeActions lists the actions of the entries that can make a Change.
 var ChangeActions = []string{
 	"registered", "transferred", "received", "accepted", "moved", "remarked", "held", "released", "corrected",
-	"retracted", "reversed", "annulled", "disclosed", ActionConfigured,
+	"retracted", "reversed", "annulled", "disclosed", "operator_accepted", "operator_ended", ActionConfigured,
 }
 
 // Change is one upsert or deletion that an entry makes. It is a deletion if Record and Summary are nil.
@@ -91,7 +91,8 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 	if !entry.MayChangeSummary(company) {
 		cache.copySummary(s, entry)
 	}
-	if !entry.MayChangeEvents(company) && action != custody.ActionHeld && action != custody.ActionReleased {
+	if !entry.MayChangeEvents(company) && action != custody.ActionHeld && action != custody.ActionReleased &&
+		!entry.ChangesOperator() {
 		return nil, nil
 	}
 	container, _, err := s.GetContainer(number)
@@ -99,7 +100,9 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 		return nil, err
 	}
 	owner, err := s.FindContainerOwner(&container)
-	isOwned := filter.Owner == "" || filter.Owner == owner
+	// The replaced operator gets a last upsert, which has the new owner.
+	isOwned := filter.Owner == "" || filter.Owner == owner ||
+		(entry.ChangesOperator() && (filter.Owner == entry.Origin || filter.Owner == entry.Output.Counterparty))
 	getsDeletions := isOwned
 	if err == nil && !isOwned && (action.IsWithdrawal() || action == custody.ActionReleased) {
 		getsDeletions, err = s.isFormerOwner(filter.Owner, &container, entry, cache)
@@ -136,9 +139,9 @@ func (s *Source) ListChanges(entry *custody.HistoryEntry, filter *ChangeFilter, 
 }
 
 // hasSelectedAction reports whether filter.Actions has the action of entry, or that of the entry which it discloses to
-// the company as the prefix's owner. ListChanges itself selects the other disclosures.
+// the company as the operator. ListChanges itself selects the other disclosures.
 func (s *Source) hasSelectedAction(entry *custody.HistoryEntry, filter *ChangeFilter) (bool, error) {
-	operation, hasAction := &entry.Operation, filter.matchesAction(entry.Output.Action.String())
+	operation, hasAction := &entry.Operation, filter.matchesAction(entry.Output.GetActionName())
 	if hasAction || operation.ReaderRole != custody.RolePrefixOwner || operation.Company != s.opener.Company {
 		return hasAction, nil
 	}

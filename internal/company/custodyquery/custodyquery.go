@@ -116,6 +116,9 @@ func (s *Source) GetContainer(number string) (container custody.Container, found
 	return container, found, err
 }
 
+// GetState returns the contract's state.
+func (s *Source) GetState() contract.Reader { return s.state }
+
 // NewDryRun returns the result of custody.HistoryReader.StartDryRun, which is valid until the query ends.
 func (s *Source) NewDryRun(number string, isOldest func(*custody.HistoryEntry) bool) (*custody.DryRun, error) {
 	return s.StartDryRun(s.state, number, s.Query.GetProgress().Applied.Size, isOldest)

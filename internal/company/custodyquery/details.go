@@ -13,7 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// maxDisclosureWait is the age of an entry up to which a client's read waits for its disclosure to the prefix's owner.
+// maxDisclosureWait is the age of an entry up to which a client's read waits for its disclosure to the operator.
 const maxDisclosureWait = 3 * time.Second
 
 func (s *Source) resetReceivedKeys() {
@@ -54,7 +54,7 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 		return key, err
 	}
 	if !entry.Operation.Kind.IsDisclosedAfterCommit() {
-		return s.openAsPrefixOwner(entry)
+		return s.openAsOperator(entry)
 	}
 	isHolder := cmp.Or(entry.Output.Holder, entry.Output.Counterparty) == s.opener.Company
 	if !isHolder && !entry.Operation.DisclosesToInvolved {
@@ -76,11 +76,12 @@ func (s *Source) OpenDetails(entry *custody.HistoryEntry) (*custody.EntryKey, er
 	return s.openWithReceivedKeys(entry)
 }
 
-// openAsPrefixOwner is OpenDetails for an entry whose key the company can only get by a pending disclosure, as the
-// prefix's owner. A client's read waits for a recent one, so that it sees the entry once, with its details.
-func (s *Source) openAsPrefixOwner(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
+// openAsOperator is OpenDetails for an entry whose key the company can only get by a pending disclosure, as the
+// operator. A client's read waits for a recent one, so that it sees the entry once, with its details.
+func (s *Source) openAsOperator(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
+	config, number := s.Clock.Config, entry.Operation.Container
 	if !entry.Operation.DisclosesToInvolved ||
-		custody.FindPrefixOwner(s.Clock.Config, entry.Operation.Container) != s.opener.Company {
+		(custody.FindPrefixOwner(config, number) != s.opener.Company && !custody.HasHadOperator(s.state, config, number)) {
 		return nil, nil
 	}
 	for deadline := s.getDisclosureDeadline(entry); ; {

@@ -17,6 +17,9 @@ func (s *Source) isFormerOwner(
 	if isAnnulment {
 		subjectIndex = entry.Index
 	}
+	if wasOperator, err := s.wasReplacedAsOperator(company, container.Number, entry); err != nil || wasOperator {
+		return err == nil, err
+	}
 	registrations, isComplete, err := s.listRegistrationsSince(container, subjectIndex, isAnnulment, cache)
 	if err != nil || !isComplete {
 		return err == nil, err // The deletion of a missing row changes no copy.
@@ -44,4 +47,22 @@ func (s *Source) isFormerOwner(
 	}
 	return s.prefixes.hadPrefix(s.Query.GetEpochConfig, company, container.Number, firstEpoch,
 		progress.Keyring.Config.Epoch)
+}
+
+// maxOperatorChangeCount limits the changes of the operator that are read for one deletion.
+const maxOperatorChangeCount = 16
+
+// wasReplacedAsOperator reports whether company has been the operator of container number since the subject of the
+// deleting entry, and has been replaced. It is true if there are too many changes to tell.
+func (s *Source) wasReplacedAsOperator(
+	company, number string, entry *custody.HistoryEntry,
+) (wasReplaced bool, _ error) {
+	changeCount := 0
+	// The reference of an annulment is 0.
+	_, err := s.FindOperatorAt(s.state, number, entry.Output.Reference, func(replaced string) bool {
+		changeCount++
+		wasReplaced = replaced == company || changeCount == maxOperatorChangeCount
+		return !wasReplaced
+	})
+	return wasReplaced, err
 }

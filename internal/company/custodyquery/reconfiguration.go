@@ -2,6 +2,7 @@ package custodyquery
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -93,15 +94,21 @@ func (s *Source) findReconfiguredRow(
 	if err != nil || cmp.Or(filter.Container, number) != number {
 		return nil, err
 	}
-	registrant, err := s.FindRegistrant(s.state, &container)
-	owner, previousOwner := cmp.Or(custody.FindPrefixOwner(s.Clock.Config, number), registrant), registrant
+	registrant, registrantErr := s.FindRegistrant(s.state, &container)
+	owner, previousOwner := cmp.Or(custody.GetOperator(s.state, s.Clock.Config, &container), registrant), registrant
 	for prefix, company := range reconfiguration.previousOwners {
 		if company != "" && strings.HasPrefix(number, prefix) {
 			previousOwner = company
 		}
 	}
 	_, isPreviousUnknown := reconfiguration.previousOwners[""]
-	isChanged := owner != previousOwner || isPreviousUnknown || reconfiguration.repeatsSummaries
+	// No prefix changes the owner of a container that has an operator.
+	operator, err := s.FindOperatorAt(s.state, number, reconfiguration.index, nil)
+	if errors.Is(err, custody.ErrHistoryTooLong) {
+		err = nil // A repeated upsert changes no copy.
+	}
+	previousOwner, err = cmp.Or(operator, previousOwner), cmp.Or(registrantErr, err)
+	isChanged := (operator == "" && (owner != previousOwner || isPreviousUnknown)) || reconfiguration.repeatsSummaries
 	isOwned := slices.Contains([]string{"", owner, previousOwner}, filter.Owner) || isPreviousUnknown
 	if err != nil || !isOwned || (!isChanged && !reconfiguration.correctsTime) {
 		return nil, err

@@ -214,7 +214,11 @@ func (s *scan) loadOwnership(number string) error {
 		return err
 	}
 	company := s.source.Query.GetProgress().Company
-	registrant, err := s.source.FindRegistrant(s.source.Query.GetState(custody.Name), &container)
+	if operator := container.FindAssignedOperator(s.source.GetState()); operator != "" {
+		s.isOwnContainer[number] = operator == company
+		return nil
+	}
+	registrant, err := s.source.FindRegistrant(s.source.GetState(), &container)
 	s.isOwnContainer[number] = registrant == company || custody.FindPrefixOwner(s.clock.Config, number) == company
 	return err
 }

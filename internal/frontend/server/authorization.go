@@ -161,7 +161,7 @@ func checkOutcomeScope(grant *token.Grant, scope contract.Scope, transaction led
 	}
 	if transaction.Contract == custody.Name {
 		if operation, err := custody.DecodeOperation(transaction.Payload); err == nil {
-			return grant.CheckOperation(operation.Kind.String())
+			return grant.CheckOperation(operation.GetName())
 		}
 	}
 	if checkWriteScope(grant, describeTransaction(transaction, scope)) != nil {

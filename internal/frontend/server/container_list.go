@@ -87,7 +87,8 @@ func (a *ledgerAPI) listContainers(
 		response.NextPageToken, response.UnreadableCount = formatPageToken(request, page.Next), uint32(page.UnreadableCount)
 		if after == "" && len(response.Containers) == 0 {
 			err = cmp.Or(checkCompanyName(config, "holder", filter.Holder), checkCompanyName(config, "owner", filter.Owner),
-				checkCompanyName(config, "offered_to", filter.OfferedTo))
+				checkCompanyName(config, "offered_to", filter.OfferedTo),
+				checkCompanyName(config, "assigned_to", filter.AssignedTo))
 		}
 		if err == nil && after == "" && page.Next != "" {
 			err = lookahead.scanOffers(source)
@@ -109,13 +110,16 @@ func parseContainerFilter(request *nerovav1.ListContainersRequest, listTime int6
 	filter := &containerindex.Filter{
 		Filter: custody.Filter{
 			Holder: normalizeCompanyName(request.Holder), OfferedTo: normalizeCompanyName(request.OfferedTo),
-			IsRequested: request.Requested, IsOnHold: request.OnHold,
+			AssignedTo: normalizeCompanyName(request.AssignedTo), IsRequested: request.Requested, IsOnHold: request.OnHold,
 		},
 		Owner:    normalizeCompanyName(request.Owner),
 		Facility: request.Facility, Vessel: request.Vessel, Voyage: request.Voyage,
 	}
 	if filter.OfferedTo != "" && (filter.Holder != "" || filter.IsRequested || filter.IsOnHold) {
 		return nil, newInvalidArgument("offered_to", errors.New("cannot be combined with holder, requested or on_hold"))
+	}
+	if filter.AssignedTo != "" && (filter.OfferedTo != "" || filter.IsRequested || filter.IsOnHold) {
+		return nil, newInvalidArgument("assigned_to", errors.New("cannot be combined with offered_to, requested or on_hold"))
 	}
 	err := cmp.Or(checkLabel("location", request.Location), checkLabel("facility", request.Facility),
 		checkLabel("vessel", request.Vessel), checkLabel("voyage", request.Voyage))

@@ -94,14 +94,28 @@ func describeContainerState(
 		}
 		described.Holds = append(described.Holds, describeHold(config, &entry))
 	}
-	return described, nil
+	return described, describeOperator(source, container, described)
+}
+
+// describeOperator sets the operator and the assignment of described.
+func describeOperator(source *custodyquery.Source, container *custody.Container, described *nerovav1.Container) error {
+	config := source.Clock.Config
+	row, isAwaited, err := container.LoadOperator(source.GetState(), source.Clock)
+	if described.Operator = row.Name; isAwaited {
+		assignment := &row.Assignment
+		described.Assignment = &nerovav1.Assignment{
+			Position: formatSharedPosition(config, assignment.Index), Assigner: assignment.Assigner, To: assignment.Assignee,
+			Expiry: newTimestamp(assignment.GetExpiry(config)), Uncertain: row.IsUncertain(config),
+		}
+	}
+	return err
 }
 
 func describeHold(config *consortium.Config, entry *custody.HistoryEntry) *nerovav1.Hold {
 	return &nerovav1.Hold{
 		Position: formatSharedPosition(config, entry.Index), Issuer: entry.Origin,
 		Reason: strings.Clone(entry.Operation.Event.Remark), Scope: holdScopeNames[entry.Operation.HoldScope],
-		DetailsAccess: nerovav1.DetailsAccess(entry.Access),
+		Site: strings.Clone(entry.Operation.HoldSite), DetailsAccess: nerovav1.DetailsAccess(entry.Access),
 	}
 }
 

@@ -42,7 +42,7 @@ func (d *describer) describeEntry(
 	}
 	// A malformed payload, and an operation that the API does not offer, stay a ContractCall.
 	decoded, err := custody.DecodeEntry(index, entry)
-	if err != nil || decoded.Operation.Kind == custody.KindCarryOver || decoded.Operation.Kind == custody.KindExtension {
+	if err != nil || decoded.Operation.Kind == custody.KindCarryOver || decoded.Operation.GetName() == "" {
 		return described, nil
 	}
 	if decoded.Access == custody.AccessConfidential {
@@ -112,10 +112,10 @@ func describeCustodyOperation(config *consortium.Config, operation *custody.Oper
 	arguments := describeEvent(&operation.Event)
 	arguments.Container, arguments.Company = operation.Container, operation.Company
 	arguments.Deadline, arguments.OfferExpiry = newTimestamp(operation.Deadline), newTimestamp(operation.OfferExpiry)
-	arguments.AsMarked, arguments.Reverse = operation.AsMarked, operation.Reverse
+	arguments.AsMarked, arguments.Reverse, arguments.HoldSite = operation.AsMarked, operation.Reverse, operation.HoldSite
 	arguments.Immediate, arguments.ReceiverReports = operation.IsImmediate, operation.ReceiverReports
 	arguments.ClearFields, arguments.Readers = operation.ClearedFields.ListNames(), operation.Readers
-	if takesFieldTo(operation.Kind) {
+	if takesFieldTo(operation) {
 		arguments.To, arguments.Company = operation.Company, ""
 	}
 	if operation.ExpectedVersion != 0 {
@@ -130,7 +130,7 @@ func describeCustodyOperation(config *consortium.Config, operation *custody.Oper
 	if operation.Visibility != custody.VisibilityInvolved {
 		arguments.Visibility = visibilityNames[operation.Visibility]
 	}
-	return nerovav1.NewCustodyTransaction(operation.Kind.String(), arguments)
+	return nerovav1.NewCustodyTransaction(operation.GetName(), arguments)
 }
 
 // describeCustodyStatus returns nil if record is nil.

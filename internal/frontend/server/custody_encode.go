@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/custody/extension"
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -34,27 +36,56 @@ var custodyKinds = func() map[string]custody.Kind {
 	return kinds
 }()
 
-// takesFieldTo reports whether the API has custody.Operation.Company of kind in the field "to".
-func takesFieldTo(kind custody.Kind) bool {
-	return kind == custody.KindHandoff || kind == custody.KindDisclose
+// takesFieldTo reports whether the API has the Company of operation in the field "to".
+func takesFieldTo(operation *custody.Operation) bool {
+	return operation.Kind == custody.KindHandoff || operation.Kind == custody.KindDisclose ||
+		operation.Subtype == extension.SubtypeAssignOperator
 }
 
-func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error) {
+// checkOperatorFields refuses the fields that the operation on the operator with subtype does not take. The payload
+// format allows more for every subtype.
+func checkOperatorFields(name string, subtype uint8, arguments *nerovav1.CustodyOperation) (err error) {
+	if arguments.Container == "" {
+		return fmt.Errorf(`%s requires the field "container"`, name)
+	}
+	allowed := []protoreflect.Name{"container", "to", "expected_version", "deadline"}
+	if subtype == extension.SubtypeAcceptOperator {
+		allowed = append(allowed, "company")
+	}
+	arguments.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+		if !slices.Contains(allowed, field.Name()) {
+			err = fmt.Errorf("%s does not take the field %q", name, field.Name())
+		}
+		return err == nil
+	})
+	return err
+}
+
+// appendCustody appends the payload of the operation whose field in a Transaction is called name.
+func appendCustody(buffer []byte, name string, arguments *nerovav1.CustodyOperation) ([]byte, error) {
+	operation := custody.Operation{
+		Kind: custodyKinds[name], Container: arguments.Container, ExpectedVersion: arguments.GetExpectedVersion(),
+		Company:  normalizeCompanyName(cmp.Or(arguments.To, arguments.Company)),
+		AsMarked: arguments.AsMarked, Reverse: arguments.Reverse, HoldSite: normalizeCompanyName(arguments.HoldSite),
+		IsImmediate: arguments.Immediate, ReceiverReports: arguments.ReceiverReports,
+	}
+	if operation.Kind == 0 {
+		operation.Kind, operation.Subtype = custody.KindExtension, extension.FindSubtype(name)
+		if err := checkOperatorFields(name, operation.Subtype, arguments); err != nil {
+			return nil, err
+		}
+	}
 	switch {
-	case takesFieldTo(kind) && (arguments.To == "" || arguments.Company != ""):
-		return nil, fmt.Errorf(`%s names its receiver in the field "to"`, kind)
-	case !takesFieldTo(kind) && arguments.To != "":
-		return nil, fmt.Errorf(`%s does not take the field "to"`, kind)
-	case arguments.IncludeSuperseded && kind != custody.KindDisclose:
-		return nil, fmt.Errorf(`%s does not take the field "include_superseded"`, kind)
+	case takesFieldTo(&operation) && (arguments.To == "" || arguments.Company != ""):
+		return nil, fmt.Errorf(`%s names its receiver in the field "to"`, name)
+	case !takesFieldTo(&operation) && arguments.To != "":
+		return nil, fmt.Errorf(`%s does not take the field "to"`, name)
+	case arguments.IncludeSuperseded && operation.Kind != custody.KindDisclose:
+		return nil, fmt.Errorf(`%s does not take the field "include_superseded"`, name)
+	case arguments.HoldSite != "" && operation.HoldSite == "":
+		return nil, errors.New("hold_site is blank; omit it for a hold at every holder")
 	case arguments.ExpectedVersion != nil && *arguments.ExpectedVersion == 0:
 		return nil, errors.New("expected_version is 0, but a container's first version is 1; omit it for no condition")
-	}
-	operation := custody.Operation{
-		Kind: kind, Container: arguments.Container, ExpectedVersion: arguments.GetExpectedVersion(),
-		Company:  normalizeCompanyName(cmp.Or(arguments.To, arguments.Company)),
-		AsMarked: arguments.AsMarked, Reverse: arguments.Reverse,
-		IsImmediate: arguments.Immediate, ReceiverReports: arguments.ReceiverReports,
 	}
 	for _, reader := range arguments.Readers {
 		operation.Readers = append(operation.Readers, normalizeCompanyName(reader))

@@ -50,7 +50,7 @@ func fillResult(
 		return
 	case custody.Name:
 		if output, err := custody.DecodeOutput(outcome.Output); err == nil {
-			result.Version, result.Holder, result.Action = output.Version, output.Holder, output.Action.String()
+			result.Version, result.Holder, result.Action = output.Version, output.Holder, output.GetActionName()
 			return
 		}
 	case governance.Name:

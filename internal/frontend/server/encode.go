@@ -95,7 +95,7 @@ func appendPayload(
 		return implementation.Name(), append(buffer, operation.Call.Payload...), nil
 	}
 	operationName, arguments := transaction.GetCustody()
-	extended, err = appendCustody(buffer, custodyKinds[operationName], arguments)
+	extended, err = appendCustody(buffer, operationName, arguments)
 	return custody.Name, extended, err
 }
 

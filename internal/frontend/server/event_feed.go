@@ -175,7 +175,7 @@ func (p *eventPage) addCustodyEntry(position ledger.Position, stored *ledger.Ent
 			return false, err
 		}
 		p.moveCursor(position, changeOffset{count: change.Sequence})
-		described := p.addChange(stored, entry.Operation.Container, entry.Output.Action.String(), change)
+		described := p.addChange(stored, entry.Operation.Container, entry.Output.GetActionName(), change)
 		described.Giver, described.Receiver = entry.GetParties()
 		p.byteCount += len(stored.Transaction.Payload) / len(changes) // The changes alias it.
 	}

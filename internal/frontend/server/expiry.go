@@ -57,5 +57,7 @@ func hasPassed(expiry *timestamppb.Timestamp) bool {
 
 func hasOverdueOffer(container *nerovav1.Container) bool {
 	isOverdue := func(request *nerovav1.TransferRequest) bool { return hasPassed(request.Expiry) }
-	return hasPassed(container.GetOffer().GetExpiry()) || slices.ContainsFunc(container.GetRequests(), isOverdue)
+	assignment := container.GetAssignment()
+	return hasPassed(container.GetOffer().GetExpiry()) || slices.ContainsFunc(container.GetRequests(), isOverdue) ||
+		(hasPassed(assignment.GetExpiry()) && !assignment.GetUncertain())
 }

@@ -371,7 +371,7 @@ func (n *importNode) GetAllowedOperations() []string { return n.grant.ListAllowe
 func (n *importNode) GetDecisionID() string { return n.decisionID }
 
 func (*importNode) EncodeOperation(kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error) {
-	return appendCustody(nil, kind, arguments)
+	return appendCustody(nil, kind.String(), arguments)
 }
 
 func (n *importNode) ReserveMemory(byteCount int) error {

@@ -232,12 +232,12 @@ func (t *task) chooseOperation(arguments *nerovav1.CustodyOperation) custody.Kin
 }
 
 // chooseLoadOperation hands a loaded container to its operator. Without a name for that, it returns the container only
-// to an owner that brought it.
+// to the ledger's operator, if that brought it.
 func (t *task) chooseLoadOperation(arguments *nerovav1.CustodyOperation) custody.Kind {
 	receiver := t.findReceiver()
 	giver, _ := t.getCustody().HolderChange.GetParties()
-	if owner := custody.FindPrefixOwner(t.Config, arguments.Container); owner == giver || owner == t.Company {
-		receiver = cmp.Or(receiver, owner)
+	if operator := t.DryRun.GetOperator(); operator == giver || operator == t.Company {
+		receiver = cmp.Or(receiver, operator)
 	}
 	if receiver == "" {
 		t.rejectUnknownOperator()

@@ -63,7 +63,7 @@ func (t *task) hasOtherOperatorThanRow() bool {
 func (t *task) isKeptAfterLoad() bool {
 	container := &t.DryRun.Container
 	return t.isOwnMovement(t.record) && container.HolderIndex < t.record.Index &&
-		custody.FindPrefixOwner(t.Config, container.Number) != t.Company
+		t.DryRun.GetOperator() != t.Company
 }
 
 // checkReceiver withdraws a standing entry with the wrong receiver, after which the move is a new one.

@@ -10,8 +10,8 @@ import (
 
 // A new move is held if the ledger can have it already: as an edited CSV row, or as another company's entry.
 
-// mayBeCopyOf reports whether the move can be a copy of record, another company's report. The container's operator and
-// its prefix owner get such copies, and send none. Nor does the company copy a move of its own custody.
+// mayBeCopyOf reports whether the move can be a copy of record, another company's report. The operator that the message
+// or the ledger names gets such copies, and sends none. Nor does the company copy a move of its own custody.
 func (t *task) mayBeCopyOf(record *custody.Record) bool {
 	reporter := record.Origin
 	if reporter == t.Company {
@@ -20,8 +20,7 @@ func (t *task) mayBeCopyOf(record *custody.Record) bool {
 	actual, _ := t.DryRun.Projection.FindCustody(t.Time.UnixMilli)
 	isInOwnCustody := record.Output.Action == custody.ActionMoved && resolver.HasTimeOfDay(t.Time) &&
 		actual.Holder == t.Company && record.Index < actual.HolderChange.Index && !t.hasOnlyAmbiguousTime(record)
-	return !t.IsOwn && !isInOwnCustody && reporter != t.findOperator() &&
-		reporter != custody.FindPrefixOwner(t.Config, t.DryRun.Container.Number)
+	return !t.IsOwn && !isInOwnCustody && reporter != t.findOperator() && reporter != t.DryRun.GetOperator()
 }
 
 // checkSimilarEntries holds a new move if an entry with its type and clock time may or may not be that move.

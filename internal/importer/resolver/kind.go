@@ -10,11 +10,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/importer/importfile"
 )
 
-// Parties holds what the consortium's configuration says about the import of one container.
+// Parties holds what the ledger says about the import of one container.
 type Parties struct {
-	// Company is the importing one. PrefixOwner is empty if the container's prefix is not reserved.
-	Company, PrefixOwner string
-	IsMember             func(name string) bool
+	// Company is the importing one. Operator is the result of custody.GetOperator.
+	Company, Operator string
+	IsMember          func(name string) bool
 }
 
 // findMember returns the member for the code of a party, or "". declared is the member that a flag has named.
@@ -44,8 +44,8 @@ func (p *Parties) describeOtherReporter(message *Fact, source *importfile.Source
 		return "its sender is " + sender
 	case operator == p.Company:
 		return "its sender names this company as the container's operator"
-	case operator == "" && p.PrefixOwner == p.Company:
-		return "this company owns the container's prefix"
+	case operator == "" && p.Operator == p.Company:
+		return "this company operates the container or owns its prefix"
 	}
 	return ""
 }

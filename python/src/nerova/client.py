@@ -42,6 +42,7 @@ class ContainerFilter(Consistency, total=False):
 
     holder: str
     offered_to: str
+    assigned_to: str
     requested: bool
     on_hold: bool
     owner: str

@@ -11,7 +11,8 @@ from nerova.document import Document
 
 
 # CustodyOperation holds the arguments of any custody operation; Transaction says which each takes. All
-# but agree and revoke need container, and all but those, confirm_correction and disclose take the event fields.
+# but agree and revoke need container, and all but those, confirm_correction, disclose and the operations on the
+# operator take the event fields.
 #
 # The details are location, load, seals, remark, outside_party, vessel, voyage, facility and clear_fields.
 # The node encrypts them for the entry's readers. Every member of the consortium sees the other fields.
@@ -19,7 +20,7 @@ from nerova.document import Document
 class CustodyOperation:
     # An ISO 6346 or ILU number. Case, spaces, hyphens and slashes are ignored.
     container: str = ""
-    # The receiver of a handoff, or the recipient of a disclosure.
+    # The receiver of a handoff, the recipient of a disclosure, or the assignee of assign_operator.
     to: str = ""
     # The other party of an agreement, a correction or a receive, or the sender of the request to answer.
     company: str = ""
@@ -61,13 +62,15 @@ class CustodyOperation:
     immediate: bool = False
     # What a hold blocks: "departure", the default, lets the container arrive; "all" blocks every move.
     hold_scope: str = ""
+    # From rule version 6 on, makes a hold apply only while the holder is this company, or has the role in "role:NAME".
+    hold_site: str = ""
     # Makes agree or revoke concern company's right to report that it received containers from the sender.
     receiver_reports: bool = False
     # Members that can read the details, beside the default readers. An entry lists all of its readers, apart from
     # the recipients of disclosures.
     readers: list[str] = dataclasses.field(default_factory=list)
-    # Who reads the details beside readers. The default, "involved", is the parties, the owner of the container's
-    # prefix and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
+    # Who reads the details beside readers. The default, "involved", is the parties, the container's operator
+    # and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
     visibility: str = ""
     # Lets disclose reveal details that were since cleared, replaced or withdrawn. Without it, such a disclosure is refused.
     include_superseded: bool = False
@@ -305,7 +308,7 @@ class Transaction:
     # Ends the sender's standing agreement with company. Takes company and receiver_reports only.
     # The revocation of a company overrides every group, and that of a role overrides "*".
     revoke: CustodyOperation | None = None
-    # By a customs company. Stops the container from leaving; remark is the reason. Takes hold_scope.
+    # By a customs company. Stops the container from leaving; remark is the reason. Takes hold_scope and hold_site.
     hold: CustodyOperation | None = None
     # By the issuer of the hold at reference, which is optional if it has only one on the container. From rule
     # version 3 on, by any customs company once the issuer has lost that role.
@@ -333,6 +336,17 @@ class Transaction:
     # By a reader of the entry at reference. Lets the member in the field to read its details, and those of its
     # corrections. Takes include_superseded.
     disclose: CustodyOperation | None = None
+    # This and the next three need rule version 6. They take expected_version and deadline, and no event fields.
+    # By the operator, which by default is the owner of the container's prefix. Offers the member in the field to, such
+    # as a lessee, to become the operator, and replaces any open assignment. Without a reserved prefix, by the
+    # registrant while it is the holder.
+    assign_operator: CustodyOperation | None = None
+    # By the assignee, within 7 days. Takes company, which must then be the assigner.
+    accept_operator: CustodyOperation | None = None
+    # By either party of the open assignment, to withdraw or decline it.
+    cancel_operator: CustodyOperation | None = None
+    # By the operator, to return to the default. By the owner only while it is the holder, or the operator is no member.
+    end_operator: CustodyOperation | None = None
     # Publishes and approves a change of the consortium's configuration. Needs change.
     propose: GovernanceOperation | None = None
     # Approves a proposal. Needs proposal_id.
@@ -575,6 +589,8 @@ class Hold:
         "UNDECRYPTABLE",
         "UNAVAILABLE",
     ] = "DETAILS_ACCESS_UNSPECIFIED"
+    # The company, or "role:NAME", that must be the holder for the hold to apply. Empty for every holder.
+    site: str = ""
 
 
 # TransferRequest is a company's report that it received a container, made without the holder's standing agreement.
@@ -583,6 +599,18 @@ class TransferRequest:
     position: str = ""
     receiver: str = ""
     expiry: datetime | None = None
+
+
+# Assignment is an offer to become a container's operator.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class Assignment:
+    position: str = ""
+    assigner: str = ""
+    to: str = ""
+    expiry: datetime | None = None
+    # An offline recovery can have lost an acceptance, so no company reads as the operator until this assignment, or one
+    # that replaces it, is accepted or cancelled.
+    uncertain: bool = False
 
 
 # LastEvent is a container's latest registration, transfer or movement by event time.
@@ -629,6 +657,10 @@ class Container:
     ] = "DETAILS_ACCESS_UNSPECIFIED"
     # The reports of receivers that await the holder's answer.
     requests: list[TransferRequest] = dataclasses.field(default_factory=list)
+    # The company that has accepted to operate the container. Empty for the default, which is the owner of its prefix.
+    operator: str = ""
+    # The assignment that awaits an answer, unless it can no longer be accepted and is not uncertain.
+    assignment: Assignment | None = None
     # Only ListContainers sets this and the next fields, which ContainerSummary describes.
     owner: str = ""
     state: str = ""
@@ -773,7 +805,7 @@ class Event:
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class ContainerSummary:
     holder: str = ""
-    # The company that has reserved the container's prefix, or else the one that registered it.
+    # The container's assigned operator, or else the company that has reserved its prefix, or else its registrant.
     owner: str = ""
     # "on-vessel" after a LOAD, "departed" after a GTOT or a PICK or with an outside party, and otherwise "in-yard".
     # Empty, like held_since, if the history is too long or unavailable.

@@ -7,8 +7,10 @@ from nerova.receipt._binary import Reader, get_enum_name, has_bit
 _ACTIONS = (
     "registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
     "released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
-    "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed",
+    "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed", "extended",
 )  # fmt: skip
+# The actions for which "extended" stands, by their subtype.
+_EXTENSION_ACTIONS = ("operator_assigned", "operator_accepted", "operator_cancelled", "operator_ended")
 _HOLDER_CHANGES = {"registered", "transferred", "accepted", "reversed", "annulled", "received"}
 _ACTION_MASK = 31
 
@@ -55,5 +57,8 @@ def decode_custody_output(data: bytes) -> CustodyOutput:
         output.previous_holder_index = output.previous_index - (0 if reader.is_at_end() else reader.read_uint())
     if not reader.is_at_end():
         reader.read_uint()  # The link with which nodes read a history in parallel.
+    extension_reader = Reader(b"" if reader.is_at_end() else reader.read_bytes())
+    if output.action == "extended":
+        output.action = get_enum_name("subtype", _EXTENSION_ACTIONS, extension_reader.read_byte())
     reader.require_end()
     return output

@@ -10,7 +10,10 @@ from nerova.receipt._details import Details, DetailsKey, decrypt_details, read_d
 _OPERATIONS = (
     "register", "handoff", "accept", "decline", "cancel", "agree", "revoke", "hold", "release", "remark", "movement",
     "correct", "confirm_correction", "decline_correction", "annul", "receive", "retract", "carry_over", "disclose",
+    "extension",
 )  # fmt: skip
+# The operations for which "extension" stands, by their subtype.
+_EXTENSION_OPERATIONS = ("assign_operator", "accept_operator", "cancel_operator", "end_operator")
 _EVENT_TYPES = ("LOAD", "DISC", "GTIN", "GTOT", "STUF", "STRP", "PICK", "DROP", "INSP", "RSEA", "RMVD")
 _MARKING_FLAG = 128
 _WRAPPED_KEY_BYTES = 80
@@ -25,7 +28,7 @@ class CustodyPayload:
 
     operation: str
     container: str = ""
-    # The receiver of a handoff, the recipient of a disclosure, or the other party that the operation names.
+    # The receiver of a handoff, the recipient of a disclosure, an assignee, or the named other party.
     company: str = ""
     event_type: str = ""
     event_time: datetime | None = None
@@ -41,6 +44,8 @@ class CustodyPayload:
     immediate: bool = False
     # Whether a hold has the scope "all".
     blocks_all_moves: bool = False
+    # The company, or "role:NAME", that must be the holder for a hold to apply. Empty for every holder.
+    hold_site: str = ""
     receiver_reports: bool = False
     clear_fields: tuple[str, ...] = ()
     # The entries whose keys a disclosure claims to hold. Only its recipient can check them.
@@ -119,6 +124,7 @@ def _read_format_2(reader: Reader, bits: int, payload: CustodyPayload) -> None:
     if has_bit(bits, 24):
         reader.read_byte()  # The reader role of an automatic disclosure.
     _skip_version_5_fields(reader, bits)
+    _read_version_6_fields(reader, bits, payload)
     if has_bit(event_bits, 3):
         payload.details = read_details(reader)
     elif is_encrypted:
@@ -134,6 +140,15 @@ def _skip_version_5_fields(reader: Reader, bits: int) -> None:
         reader.read_list(lambda limits: [limits.read_uint() for _ in range(3)])
     if has_bit(bits, 31):
         reader.read_uint()  # The id of the removed company that owed this disclosure.
+
+
+def _read_version_6_fields(reader: Reader, bits: int, payload: CustodyPayload) -> None:
+    subtype = reader.read_byte() if has_bit(bits, 32) else 0
+    if payload.operation == "extension":
+        payload.operation = get_enum_name("subtype", _EXTENSION_OPERATIONS, subtype)
+    if has_bit(bits, 33):
+        reader.read_bytes()  # The data of the extensions, which no committed operation has.
+    payload.hold_site = reader.read_string() if has_bit(bits, 34) else ""
 
 
 def _skip_grant(reader: Reader, event_bits: int) -> bool:
