@@ -110,6 +110,8 @@ type Config struct {
 	FormerMembers    []FormerMember   `json:"former_members,omitempty"`
 	TimeCorrections  []TimeCorrection `json:"time_corrections,omitempty"`
 	Recoveries       []Recovery       `json:"recoveries,omitempty"`
+	// EditHorizonSeconds, unless 0, replaces DefaultEditHorizon. It needs RuleVersion6, and only a genesis sets it.
+	EditHorizonSeconds int `json:"edit_horizon_seconds,omitempty"`
 
 	// Participants is shared state, which changes within an epoch, and which Encode and ParseConfig omit. Two Configs of
 	// one epoch can therefore differ, and a cache of what one contains must be keyed by its pointer.

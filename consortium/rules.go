@@ -93,6 +93,9 @@ func (c *Config) CheckRuleVersion() error {
 
 // checkVersionedFields validates the fields that RuleVersion2 added.
 func (c *Config) checkVersionedFields() error {
+	if c.EditHorizonSeconds != 0 && !c.HasRuleVersion(RuleVersion6) {
+		return fmt.Errorf("edit_horizon_seconds needs rule version %d, but version is %d", RuleVersion6, c.Version)
+	}
 	if !c.HasRuleVersion(RuleVersion2) {
 		listLength := len(c.NonVotingMembers) + len(c.FormerMembers) + len(c.Contracts) + len(c.TimeCorrections) +
 			len(c.Recoveries)
@@ -102,7 +105,7 @@ func (c *Config) checkVersionedFields() error {
 		return nil
 	}
 	return cmp.Or(c.Limits.validate(), c.checkContracts(), c.checkIdentities(), c.checkTimeCorrections(),
-		c.checkRecoveries())
+		c.checkRecoveries(), checkRange("edit_horizon_seconds", c.EditHorizonSeconds))
 }
 
 func (c *Config) checkContracts() error {

@@ -1,6 +1,10 @@
 package consortium
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
 
 // TimeCorrection records that governance set the shared time back. Times are Unix milliseconds.
 type TimeCorrection struct {
@@ -20,6 +24,14 @@ func (c *Config) GetEpochStartTime(previousTime int64) int64 {
 		return c.TimeCorrections[count-1].To
 	}
 	return previousTime
+}
+
+// DefaultEditHorizon leaves half a year to settle a dispute that begins a year after its event.
+const DefaultEditHorizon = 548 * 24 * time.Hour
+
+// GetEditHorizon returns for how long, from RuleVersion6 on, a custody entry can at least be edited.
+func (c *Config) GetEditHorizon() time.Duration {
+	return cmp.Or(time.Duration(c.EditHorizonSeconds)*time.Second, DefaultEditHorizon)
 }
 
 // GetCorrectedTime returns unixMilli, a time of the shared entry at index, or the earlier time that a later

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -19,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/custody/horizon"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
@@ -181,31 +183,60 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 	}
 }
 
-// version6Custody runs the transactions of rule version 5 under version 6. Only the reason for a malformed payload can
-// differ, since that version knows more kinds and fields.
+// version6Custody also runs the transactions of rule version 5 under version 6, and compares both. That version knows
+// more kinds and fields, and stores disclosures differently.
 type version6Custody struct {
 	custody.Contract
+	t        *testing.T
 	runCount *int
 }
 
+// overlayState keeps the writes to base in rows, where nil marks a deletion.
+type overlayState struct {
+	base contract.Reader
+	rows map[string][]byte
+}
+
+func (s overlayState) Get(key []byte) ([]byte, bool) {
+	if value, isWritten := s.rows[string(key)]; isWritten {
+		return value, value != nil
+	}
+	return s.base.Get(key)
+}
+
+func (s overlayState) Put(key, value []byte) { s.rows[string(key)] = slices.Clone(value) }
+
+func (s overlayState) Delete(key []byte) { s.rows[string(key)] = nil }
+
+// runUnderVersion returns the outcome and the writes of payload, without those of the horizon's queue.
+func (c version6Custody) runUnderVersion(
+	ctx contract.Context, ruleVersion int, payload []byte,
+) (contract.Outcome, map[string][]byte) {
+	config, state := *ctx.Config, overlayState{ctx.State, map[string][]byte{}}
+	config.Version, ctx.Config, ctx.State, ctx.Scratch = ruleVersion, &config, state, nil
+	outcome := c.Contract.Apply(&ctx, payload)
+	maps.DeleteFunc(state.rows, func(key string, _ []byte) bool { return key[:1] == horizon.QueuePrefix })
+	return outcome, state.rows
+}
+
 func (c version6Custody) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
-	if ctx.Config.Version != consortium.RuleVersion5 {
-		return c.Contract.Apply(ctx, payload)
+	if ctx.Config.Version == consortium.RuleVersion5 {
+		*c.runCount++
+		expected, expectedRows := c.runUnderVersion(*ctx, consortium.RuleVersion5, payload)
+		outcome, rows := c.runUnderVersion(*ctx, consortium.RuleVersion6, payload)
+		assert.Equal(c.t, expected.Code, outcome.Code, "entry %d", ctx.Index)
+		if operation, _ := custody.DecodeOperation(payload); operation.Kind != custody.KindDisclose &&
+			outcome.Code != contract.CodeMalformed {
+			assert.Equal(c.t, []any{expected, expectedRows}, []any{outcome, rows}, "entry %d", ctx.Index)
+		}
 	}
-	upgraded, config := *ctx, *ctx.Config
-	config.Version, upgraded.Config = consortium.RuleVersion6, &config
-	*c.runCount++
-	outcome := c.Contract.Apply(&upgraded, payload)
-	if outcome.Code == contract.CodeMalformed {
-		outcome.Reason = c.Contract.Apply(ctx, payload).Reason
-	}
-	return outcome
+	return c.Contract.Apply(ctx, payload)
 }
 
 func TestCustodyOfRuleVersion6ReproducesTheOutcomesOfVersion5(t *testing.T) {
 	runCount := 0
 	replayFixture(t, "testdata/outcomes-rules-5.gz", false, func(t *testing.T, genesis *consortium.Config) *replayer {
-		return newReplayerWithCustody(t, genesis, version6Custody{runCount: &runCount})
+		return newReplayerWithCustody(t, genesis, version6Custody{t: t, runCount: &runCount})
 	})
 	t.Logf("%d custody transactions", runCount)
 	require.Greater(t, runCount, 1000)

@@ -83,23 +83,15 @@ func resolveAgreement(row []byte, receiver *consortium.Member, giver string) boo
 	return decodeAgreement(row) == agreementAgreed
 }
 
-func (e *execution) setAgreement() (outcome contract.Outcome) {
-	if e.isVersion4 && isGroupSyntax(e.operation.Company) {
-		outcome = e.storeGroupAgreement()
-	} else {
-		outcome = e.storePairAgreement()
-	}
-	if !outcome.IsCommitted() {
-		return outcome
-	}
-	if e.operation.IsRejectionExpected {
-		return e.rejectChangedReaders()
-	}
+func (e *execution) setAgreement() contract.Outcome {
 	e.output.Action = ActionAgreed
 	if e.operation.Kind == KindRevoke {
 		e.output.Action = ActionRevoked
 	}
-	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
+	if e.isVersion4 && isGroupSyntax(e.operation.Company) {
+		return e.storeGroupAgreement()
+	}
+	return e.storePairAgreement()
 }
 
 func (e *execution) storePairAgreement() contract.Outcome {

@@ -127,7 +127,7 @@ func (b *BatchContract) declareKeys(next *decodedPayload, origin string, declare
 // Apply is Contract.Apply. It does not decode payload again if that is the same slice as the next added one.
 func (b *BatchContract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	next := b.takeDecoded(ctx.Config, payload)
-	if next == nil || next.operation.Container == "" { // It may change a cached row.
+	if next == nil || (next.operation.Container == "" && next.operation.Kind != KindPrune) { // It may change a cached row.
 		b.InvalidateCachedRows()
 		return b.Contract.Apply(ctx, payload)
 	}

@@ -69,7 +69,7 @@ func (e *execution) correct() contract.Outcome {
 	}
 	corrected, outcome := e.findTarget(cmp.Or(operation.Reference, container.TransferIndex))
 	if outcome.IsCommitted() {
-		outcome = e.checkNotWithdrawn(corrected.index)
+		outcome = e.checkEditable(corrected.index)
 	}
 	if !outcome.IsCommitted() {
 		return outcome
@@ -249,7 +249,7 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 	if isRetraction {
 		event, action, cause = publicEvent{}, ActionRetracted, extension.CauseRetraction
 		canRestoreDeparture = !corrected.isDeparture || e.wasDepartureCorrected(corrected.index)
-		e.State.Put(encodeIndexKey(withdrawnPrefix, corrected.index), markerRow)
+		e.putEntryRow(corrected.index, encodeIndexKey(withdrawnPrefix, corrected.index), markerRow)
 	} else if isMovement {
 		e.markCorrectedDeparture(corrected.index)
 	}
@@ -418,7 +418,7 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	if e.isVersion2 {
 		container.TransferIndex = 0
 		container.earliestSecond, container.latestSecond = earliestSecond, earliestSecond
-		e.State.Put(encodeIndexKey(withdrawnPrefix, correction.HandoffIndex), markerRow)
+		e.putEntryRow(correction.HandoffIndex, encodeIndexKey(withdrawnPrefix, correction.HandoffIndex), markerRow)
 	}
 	return e.commit(ActionReversed)
 }

@@ -1,12 +1,13 @@
 package custody
 
 import (
+	"bytes"
+
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/horizon"
+	"github.com/nerova-freight/ledger/contract/custody/rowqueue"
 )
-
-// expiredPerProposal exceeds 1, so that the expiry queue shrinks while it starts with ended proposals.
-const expiredPerProposal = 2
 
 // queueForExpiry adds the proposal of this entry to the queue under expiryQueuePrefix, from rule version 3 on, and
 // deletes the oldest proposals if they have ended. All have one lifetime, so they expire in the order of the queue.
@@ -14,46 +15,57 @@ func (e *execution) queueForExpiry() {
 	if !e.isVersion3 {
 		return
 	}
-	head, tail := e.loadExpiryQueue()
-	for end := min(head+expiredPerProposal, tail); head < end && e.deleteIfEnded(head); {
-		head++
-	}
-	e.State.Put(encodeIndexKey(expiryQueuePrefix, tail), codec.AppendUint([]byte{rowFormat2}, e.Index))
-	e.State.Put([]byte(expiryQueuePrefix), codec.AppendUint(codec.AppendUint([]byte{rowFormat2}, head), tail+1))
+	e.getExpiryQueue().Push(codec.AppendUint(nil, e.Index), func(oldest *codec.Reader) bool {
+		correction := e.loadCorrection(readQueuedIndex(oldest))
+		if correction.Index == 0 {
+			return true
+		}
+		hasEnded := e.getClock().hasPassed(correction.Index, correction.Expiry, CorrectionLifetime)
+		if hasEnded {
+			e.deleteCorrection(&correction)
+		}
+		return hasEnded
+	})
 }
 
-// loadExpiryQueue returns the first sequence number in use, and the next one.
-func (e *execution) loadExpiryQueue() (head, tail uint64) {
-	if value, found := e.State.Get([]byte(expiryQueuePrefix)); found {
-		reader := codec.NewReader(value)
-		reader.ReadVersion("expiry queue row", rowFormat2)
-		head, tail = reader.ReadUint(), reader.ReadUint()
-		contract.FailOnCorruptState(reader.Finish())
-	}
-	return head, tail
+func (e *execution) getExpiryQueue() rowqueue.Queue {
+	return rowqueue.Queue{State: e.State, Prefix: expiryQueuePrefix}
 }
 
-func (e *execution) loadQueuedIndex(sequenceNumber uint64) uint64 {
-	reader := e.openValue(encodeIndexKey(expiryQueuePrefix, sequenceNumber))
-	index := reader.ReadUint()
-	contract.FailOnCorruptState(reader.Finish())
+func readQueuedIndex(element *codec.Reader) uint64 {
+	index := element.ReadUint()
+	contract.FailOnCorruptState(element.Finish())
 	return index
 }
 
 // isQueuedForExpiry reports whether the open proposal at index is in the queue, and so of rule version 3 or later.
 func (e *execution) isQueuedForExpiry(index uint64) bool {
-	head, tail := e.loadExpiryQueue()
-	return head < tail && e.loadQueuedIndex(head) <= index
+	oldest := e.getExpiryQueue().OpenOldest()
+	return oldest != nil && readQueuedIndex(oldest) <= index
 }
 
-// deleteIfEnded removes the queue's element at sequenceNumber, and its proposal, unless that is still open.
-func (e *execution) deleteIfEnded(sequenceNumber uint64) (isDeleted bool) {
-	if correction := e.loadCorrection(e.loadQueuedIndex(sequenceNumber)); correction.Index != 0 {
-		if !e.getClock().hasPassed(correction.Index, correction.Expiry, CorrectionLifetime) {
-			return false
+// putEntryRow writes a row that describes the earlier entry at index. From rule version 6 on, it expires at the
+// horizon.
+func (e *execution) putEntryRow(index uint64, key, value []byte) {
+	if _, isPrediction := e.Host.(dryRunHost); e.isVersion6 && !isPrediction {
+		if _, exists := e.State.Get(key); !exists {
+			horizon.AddRow(e.Context, index, key, func(expiredIndex uint64, expiredKey []byte) {
+				if suffix, isReceivedKey := bytes.CutPrefix(expiredKey, []byte(receivedKeysPrefix)); isReceivedKey {
+					e.markExpiredKeys(expiredIndex, suffix)
+				}
+			})
 		}
-		e.deleteCorrection(&correction)
 	}
-	e.State.Delete(encodeIndexKey(expiryQueuePrefix, sequenceNumber))
-	return true
+	e.State.Put(key, value)
+}
+
+// checkEditable rejects an edit of the entry at index if that is withdrawn, or may have lost the rows of its edits.
+func (e *execution) checkEditable(index uint64) contract.Outcome {
+	// The container's row shows that its latest transfer stands.
+	isLatestTransfer := index == e.container.TransferIndex && e.operation.Kind == KindCorrect
+	if e.isVersion6 && !isLatestTransfer && index != 0 && index <= horizon.LoadClosedIndex(e.State) {
+		return contract.Reject(CodeNotCorrectable, "%s is older than the edit horizon; describe the change in a remark",
+			e.getPosition(index))
+	}
+	return e.checkNotWithdrawn(index)
 }

@@ -73,10 +73,7 @@ func (e *execution) setContext(ctx *contract.Context) {
 // executeOperation executes e.operation. Its arguments are the results of packNumber for the container.
 func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contract.Outcome {
 	if e.operation.Container == "" {
-		if e.operation.Kind == KindExtension {
-			return e.applyMemberExtension()
-		}
-		return e.setAgreement()
+		return e.executeMemberOperation()
 	}
 	e.loadContainer(packedNumber, isStandard)
 	previousVersion, previousHolder := e.container.Version, e.container.Holder
@@ -101,6 +98,25 @@ func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contr
 		return readersOutcome
 	}
 	e.output.Version, e.output.Holder = e.container.Version, e.container.Holder
+	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
+}
+
+// executeMemberOperation executes an operation without a container.
+func (e *execution) executeMemberOperation() (outcome contract.Outcome) {
+	switch e.operation.Kind {
+	case KindExtension:
+		outcome = e.applyExtension()
+	case KindPrune:
+		outcome = e.pruneKeys()
+	default:
+		outcome = e.setAgreement()
+	}
+	if !outcome.IsCommitted() {
+		return outcome
+	}
+	if e.operation.IsRejectionExpected {
+		return e.rejectChangedReaders()
+	}
 	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
 }
 

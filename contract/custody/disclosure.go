@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody/horizon"
 )
 
 const (
@@ -79,6 +81,8 @@ func (e *execution) disclose() contract.Outcome {
 		return contract.Reject(CodeSameCompany, "%s cannot disclose an entry to itself", e.Origin)
 	case e.Config.GetAnyMember(operation.Company) == nil:
 		return rejectNonMember(operation.Company)
+	case operation.IsRepeated:
+		return e.rejectRepeatedDisclosure()
 	case len(operation.DisclosedKeys) == 0 || operation.Reference > lastIndex ||
 		slices.ContainsFunc(operation.DisclosedKeys, isUnknown):
 		return contract.Reject(CodeNotDisclosable,
@@ -122,9 +126,13 @@ func (e *execution) storeDisclosedKeys() (hasNewKey bool) {
 		}
 		hasNewKey = true
 		received = append(received, ReceivedKey{DisclosureIndex: e.Index, Discloser: discloser, Wrapped: key.Wrapped})
-		e.State.Put(rowKey, codec.AppendList([]byte{rowFormat2}, received, appendReceivedKey))
-		e.markDisclosed(recipient, key.Index)
-		e.markDisclosed(anyRecipient, key.Index)
+		e.putEntryRow(key.Index, rowKey, codec.AppendList([]byte{rowFormat2}, received, appendReceivedKey))
+		if !e.isVersion6 {
+			e.setDisclosedBit(anyRecipient, key.Index, true)
+		}
+		if !e.isVersion6 || hasBitmap(key.Index, horizon.LoadClosedIndex(e.State)) {
+			e.setDisclosedBit(recipient, key.Index, true)
+		}
 	}
 	return hasNewKey
 }
@@ -132,12 +140,23 @@ func (e *execution) storeDisclosedKeys() (hasNewKey bool) {
 // anyRecipient names the union of all recipients' bitmaps.
 const anyRecipient = ""
 
-func (e *execution) markDisclosed(recipient string, index uint64) {
+// hasBitmap reports whether the bitmaps cover the entry at index. Those of the closed entries are deleted.
+func hasBitmap(index, closedIndex uint64) bool {
+	return closedIndex == 0 || index/bitmapEntryCount > closedIndex/bitmapEntryCount
+}
+
+func (e *execution) setDisclosedBit(recipient string, index uint64, isSet bool) {
 	bitmapKey := encodeBitmapKey(recipient, index)
 	bitmap := loadBitmap(e.State, bitmapKey)
 	offset, mask := locateBit(index)
-	bitmap[offset] |= mask
-	e.State.Put(bitmapKey, append([]byte{rowFormat2}, bitmap[:]...))
+	if bitmap[offset] &^= mask; isSet {
+		bitmap[offset] |= mask
+	}
+	if bitmap == (disclosureBitmap{}) {
+		e.State.Delete(bitmapKey)
+	} else {
+		e.State.Put(bitmapKey, append([]byte{rowFormat2}, bitmap[:]...))
+	}
 }
 
 func encodeCompanyIndexKey(prefix, company string, index uint64) []byte {
@@ -157,6 +176,10 @@ func loadReceivedKeys(state contract.Reader, rowKey []byte) ([]ReceivedKey, erro
 	if !found {
 		return nil, nil
 	}
+	return decodeReceivedKeys(value)
+}
+
+func decodeReceivedKeys(value []byte) ([]ReceivedKey, error) {
 	reader := codec.NewReader(bytes.Clone(value))
 	reader.ReadVersion("received keys row", rowFormat2)
 	keys := codec.ReadList(reader, reader.Len(), func(reader *codec.Reader) ReceivedKey {
@@ -191,19 +214,67 @@ type ReceivedKeyReader struct {
 	Recipient string
 
 	// bitmap covers the bitmapEntryCount entries before bitmapEnd.
-	bitmap    disclosureBitmap
-	bitmapEnd uint64
+	bitmap                 disclosureBitmap
+	bitmapEnd, closedIndex uint64
 }
 
-// ListKeys returns the keys of the entry at index of container number, oldest first. Any of them can be wrong.
-func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey, error) {
+// loadBitmap makes bitmap cover the entry at index, and sets closedIndex.
+func (r *ReceivedKeyReader) loadBitmap(index uint64) {
 	if end := index - index%bitmapEntryCount + bitmapEntryCount; end != r.bitmapEnd {
 		r.bitmap, r.bitmapEnd = loadBitmap(r.State, encodeBitmapKey(r.Recipient, index)), end
+		r.closedIndex = horizon.LoadClosedIndex(r.State)
 	}
-	if offset, mask := locateBit(index); r.bitmap[offset]&mask == 0 {
+}
+
+// ListKeys returns the keys that the state has for the entry at index of container number, oldest first. Any of them
+// can be wrong.
+func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey, error) {
+	r.loadBitmap(index)
+	if offset, mask := locateBit(index); r.bitmap[offset]&mask == 0 && hasBitmap(index, r.closedIndex) {
 		return nil, nil
 	}
-	return loadReceivedKeys(r.State, encodeReceivedKeysKey(r.Recipient, number, index))
+	keys, err := loadReceivedKeys(r.State, encodeReceivedKeysKey(r.Recipient, number, index))
+	r.closedIndex = horizon.LoadClosedIndex(r.State) // The row can have expired since loadBitmap.
+	return keys, err
+}
+
+// MayHaveAutomaticKey reports whether the state can lack the key of an automatic disclosure of entry in role. It must
+// follow ListKeys, because a key can leave the state between the two.
+func (r *ReceivedKeyReader) MayHaveAutomaticKey(entry *HistoryEntry, role ReaderRole) bool {
+	if role == RoleParty {
+		return entry.Operation.Kind.IsDisclosedAfterCommit() && r.hasMarker(role, entry)
+	}
+	return entry.Operation.DisclosesToInvolved && r.hasMarker(role, entry)
+}
+
+// MayHaveExpiredKey is MayHaveAutomaticKey for any other disclosure.
+func (r *ReceivedKeyReader) MayHaveExpiredKey(entry *HistoryEntry) bool {
+	return entry.Index <= r.closedIndex && r.hasMarker(roleExpired, entry)
+}
+
+func (r *ReceivedKeyReader) hasMarker(role ReaderRole, entry *HistoryEntry) bool {
+	_, found := r.State.Get(encodeKeyMarker(r.Recipient, role, entry.Operation.Container))
+	return found
+}
+
+// listDisclosures returns the disclosures of the entry at index, which is in the history of container.
+func (f *Forecast) listDisclosures(container *Container, index uint64) (disclosures []Disclosure, _ error) {
+	if f.Clock.Config.HasRuleVersion(consortium.RuleVersion6) {
+		return f.cache.disclosures.ListDisclosures(f.ReadEntry, container.Number, container.LastIndex, index)
+	}
+	if offset, mask := locateBit(index); loadBitmap(f.state, encodeBitmapKey(anyRecipient, index))[offset]&mask == 0 {
+		return nil, nil
+	}
+	for _, member := range slices.Concat(f.Clock.Config.ListAllMembers(), f.Clock.Config.ListParticipants()) {
+		keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(member.Name, container.Number, index))
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range keys {
+			disclosures = append(disclosures, Disclosure{key.DisclosureIndex, key.Discloser, member.Name})
+		}
+	}
+	return disclosures, nil
 }
 
 // AppendRecipients appends the members to which one of readers, or of those members, has disclosed entry, in the
@@ -211,21 +282,15 @@ func (r *ReceivedKeyReader) ListKeys(number string, index uint64) ([]ReceivedKey
 func (f *Forecast) AppendRecipients(
 	readers []string, container *Container, entry *HistoryEntry, ignored []string,
 ) ([]string, error) {
-	index := entry.Index
-	if offset, mask := locateBit(index); loadBitmap(f.state, encodeBitmapKey(anyRecipient, index))[offset]&mask == 0 {
-		return readers, nil
+	disclosures, err := f.listDisclosures(container, entry.Index)
+	if err != nil {
+		return nil, err
 	}
 	recipients := map[string][]string{}
-	for _, member := range slices.Concat(f.Clock.Config.ListAllMembers(), f.Clock.Config.ListParticipants()) {
-		keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(member.Name, container.Number, index))
-		if err != nil {
-			return nil, err
-		}
-		for _, key := range keys {
-			isIgnored := key.Discloser == entry.Origin && slices.Contains(ignored, member.Name)
-			if key.DisclosureIndex <= container.LastIndex && !isIgnored {
-				recipients[key.Discloser] = append(recipients[key.Discloser], member.Name)
-			}
+	for _, disclosure := range disclosures {
+		isIgnored := disclosure.Discloser == entry.Origin && slices.Contains(ignored, disclosure.Recipient)
+		if disclosure.Index <= container.LastIndex && !isIgnored && f.Clock.Config.GetAnyMember(disclosure.Recipient) != nil {
+			recipients[disclosure.Discloser] = append(recipients[disclosure.Discloser], disclosure.Recipient)
 		}
 	}
 	for position := 0; position < len(readers); position++ {

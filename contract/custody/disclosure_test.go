@@ -43,6 +43,25 @@ func (s scenario) listReceivedKeys(recipient string, index uint64) []ReceivedKey
 	return keys
 }
 
+// listAutomaticKeys is listReceivedKeys for the entry at index, whose disclosure to the holder is the last committed
+// one.
+func (s scenario) listAutomaticKeys(recipient string, index uint64) []ReceivedKey {
+	if s.Config.Version < consortium.RuleVersion6 {
+		return s.listReceivedKeys(recipient, index)
+	}
+	require.Empty(s.t, s.listReceivedKeys(recipient, index))
+	entry, err := s.newHistoryReader().GetEntry(number, index)
+	require.NoError(s.t, err)
+	reader := ReceivedKeyReader{State: s.GetReader(Name), Recipient: recipient}
+	require.True(s.t, reader.MayHaveAutomaticKey(&entry, RoleParty))
+	container := s.getContainer()
+	disclosure, err := s.newHistoryReader().GetEntry(number, max(container.LastIndex, container.ExcessRemarkIndex))
+	require.NoError(s.t, err)
+	require.True(s.t, disclosure.IsAutomaticDisclosure())
+	key, _ := disclosure.FindReceivedKey(index)
+	return []ReceivedKey{key}
+}
+
 // newDisclosure returns a disclosure whose wrapped key starts with firstByte.
 func newDisclosure(index uint64, recipient string, role ReaderRole, firstByte byte) Operation {
 	keys := []DisclosedKey{{Index: index, Wrapped: [WrappedKeyBytes]byte{firstByte}}}
@@ -96,7 +115,7 @@ func TestPendingDisclosureCompletesOnce(t *testing.T) {
 	require.Equal(t, expected, output)
 	require.Empty(t, s.listPendingDisclosures(customs))
 	s.requireRejection(CodeAlreadyDisclosed, customs, newDisclosure(holdIndex, carrier, RoleParty, 2))
-	require.Equal(t, []ReceivedKey{{index, customs, [WrappedKeyBytes]byte{1}}}, s.listReceivedKeys(carrier, holdIndex))
+	require.Equal(t, []ReceivedKey{{index, customs, [WrappedKeyBytes]byte{1}}}, s.listAutomaticKeys(carrier, holdIndex))
 	s.requireState(holdIndex, StateOpen, 0)
 }
 
@@ -154,7 +173,7 @@ func TestDisclosuresOfAThirdCompanyAreBounded(t *testing.T) {
 	for range 2 * RemarkAllowance {
 		index, _ := s.executeSealed(customs, KindRemark, true)
 		s.commit(customs, newDisclosure(index, carrier, RoleParty, 1))
-		require.Len(t, s.listReceivedKeys(carrier, index), 1)
+		require.Len(t, s.listAutomaticKeys(carrier, index), 1)
 	}
 	require.Len(t, s.readProjection().Records, recordCount+2*RemarkAllowance)
 	s.commit(customs, Operation{Kind: KindHold})

@@ -69,7 +69,8 @@ func (e *execution) addEdits(index uint64, added entryEdits) {
 	edits := e.loadEdits(index)
 	value := codec.AppendUint([]byte{rowFormat2}, edits.correctionCount+added.correctionCount)
 	value = codec.AppendUint(value, edits.disclosureCount+added.disclosureCount)
-	e.State.Put(encodeEditsKey(e.container.Number, index), codec.AppendInt(value, max(edits.latestTime, added.latestTime)))
+	value = codec.AppendInt(value, max(edits.latestTime, added.latestTime))
+	e.putEntryRow(index, encodeEditsKey(e.container.Number, index), value)
 }
 
 // checkEditLimits rejects the operation if it breaks one of its EditLimits. The counts include the operation itself.

@@ -16,7 +16,7 @@ func (h *HistoryEntry) MayChangeEvents(company string) bool {
 	case ActionCorrected, ActionRetracted, ActionMoved, ActionRemarked:
 		return !h.Output.IsExcessRemark
 	case ActionDisclosed:
-		return h.Output.PreviousIndex != 0 && h.Operation.Company == company
+		return h.Output.PreviousIndex != 0 && !h.Output.IsExcessRemark && h.Operation.Company == company
 	default:
 		return h.Output.Action.IsHolderChange()
 	}

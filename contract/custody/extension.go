@@ -101,17 +101,6 @@ func (e *execution) applyExtension() contract.Outcome {
 	return outcome
 }
 
-// applyMemberExtension executes KindExtension without a container.
-func (e *execution) applyMemberExtension() contract.Outcome {
-	if outcome := e.applyExtension(); !outcome.IsCommitted() {
-		return outcome
-	}
-	if e.operation.IsRejectionExpected {
-		return e.rejectChangedReaders()
-	}
-	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
-}
-
 // isMoveChecked reports whether a movement or a transfer in the present custody needs checkDeparture.
 func (e *execution) isMoveChecked() bool {
 	if !e.isVersion6 {

@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/contracttest"
 	"github.com/nerova-freight/ledger/contract/custody/extension"
+	"github.com/nerova-freight/ledger/contract/custody/horizon"
 )
 
 // The operations of releaseRules.
@@ -484,7 +485,9 @@ func TestRuleVersion6HasTheOutcomesAndRowsOfVersion5(t *testing.T) {
 			encoded = append(encoded, fmt.Sprintf("%x %v", entry.Transaction.Payload, entry.Outcome))
 		}
 		require.NoError(t, s.GetScanFunc(Name)(nil, nil, func(key, value []byte) bool {
-			encoded = append(encoded, string(bytes.Join([][]byte{key, value}, []byte("="))))
+			if string(key[:1]) != horizon.QueuePrefix {
+				encoded = append(encoded, string(bytes.Join([][]byte{key, value}, []byte("="))))
+			}
 			return true
 		}))
 		return encoded

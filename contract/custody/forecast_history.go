@@ -20,6 +20,7 @@ type historyCache struct {
 	eventTimeBounds map[string]eventTimeBound
 	// Only the last projection is kept, which bounds the memory.
 	lastProjection cachedProjection
+	disclosures    DisclosureSearch
 }
 
 type cachedEarliestTime struct {

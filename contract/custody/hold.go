@@ -113,7 +113,7 @@ func (e *execution) markCorrectedDeparture(index uint64) {
 	eventType := e.operation.Event.Type
 	if e.isVersion3 &&
 		((eventType != "" && !isDepartureType(eventType)) || e.operation.ClearedFields&FieldOutsideParty != 0) {
-		e.State.Put(encodeIndexKey(correctedDeparturePrefix, index), markerRow)
+		e.putEntryRow(index, encodeIndexKey(correctedDeparturePrefix, index), markerRow)
 	}
 }
 

@@ -68,7 +68,7 @@ func (e *execution) findEndingTransfer() (transfer HistoryEntry, outcome contrac
 		}
 	}
 	if outcome.IsCommitted() {
-		outcome = e.checkNotWithdrawn(index)
+		outcome = e.checkEditable(index)
 	}
 	transfer.Index = index
 	return transfer, outcome
@@ -101,7 +101,7 @@ func (e *execution) recordLateMovement() contract.Outcome {
 	if outcome := e.useProposalAllowance(); !outcome.IsCommitted() {
 		return outcome
 	}
-	e.State.Put(key, markerRow)
+	e.putEntryRow(index, key, markerRow)
 	e.output.Action = ActionMoved
 	return e.checkDeparture(event, extension.Move{
 		Cause: extension.CauseLateMovement, Reference: index, Site: e.Origin, IsDeparture: event.isDeparture(),

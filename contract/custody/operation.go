@@ -76,6 +76,9 @@ const (
 	// KindExtension is the operation of the extensions that Subtype selects. It needs rule version 6. ExtensionData,
 	// Company, Proof, and with a Container also ExpectedVersion, Deadline, Reference and Event.
 	KindExtension
+	// KindPrune deletes the rows that automatic disclosures to the sender have left before rule version 6, which it needs.
+	// PrunedKeys.
+	KindPrune
 )
 
 // Presence bits of an encoded Operation.
@@ -120,8 +123,10 @@ const (
 	hasSubtype
 	hasExtensionData
 	hasHoldSite
+	hasPrunedKeys
+	hasRepeated
 
-	version6Bits = hasSubtype | hasExtensionData | hasHoldSite
+	version6Bits = hasSubtype | hasExtensionData | hasHoldSite | hasPrunedKeys | hasRepeated
 	version5Bits = hasGiver | hasHolderIndex | hasEditLimits | hasRemovedSender
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
 		hasPrefixOwner | hasAtomicPosition
@@ -136,7 +141,7 @@ var fieldNames = []string{
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
 	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits", "removed sender",
-	"subtype", "extension data", "hold site",
+	"subtype", "extension data", "hold site", "pruned keys", "repeated",
 }
 
 const (
@@ -174,6 +179,7 @@ var kindSpecs = [...]struct {
 	KindExtension: {
 		"extension", hasSubtype, hasContainer | hasCompany | versionedEvent | hasDeadline | hasReference, hasProof,
 	},
+	KindPrune: {"prune", hasPrunedKeys, 0, 0},
 }
 
 // GetFirstRuleVersion returns the rule version that introduced the kind.
@@ -190,6 +196,9 @@ func (k Kind) GetFirstRuleVersion() int {
 }
 
 func (k Kind) isValid() bool { return k >= KindRegister && int(k) < len(kindSpecs) }
+
+// IsInternal reports whether only nodes send operations of this kind.
+func (k Kind) IsInternal() bool { return k == KindCarryOver || k == KindPrune }
 
 // TakesEvent reports whether an operation of this kind can have an Event. Before rule version 5, only those can have
 // IsRejectionExpected.
@@ -303,7 +312,10 @@ type Operation struct {
 
 	// The remaining fields need rule version 6.
 	// HoldSite becomes Hold.Site.
-	HoldSite string
+	HoldSite   string
+	PrunedKeys []KeyLocation
+	// IsRepeated means that the node has found all keys of the disclosure in earlier ones, which the state can lack.
+	IsRepeated bool
 	// The sender sets Subtype and ExtensionData, and only the extensions interpret them.
 
 	Subtype uint8
@@ -419,6 +431,7 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.HolderIndex != 0, hasHolderIndex) | selectBit(len(o.EditLimits) > 0, hasEditLimits) |
 		selectBit(o.RemovedSenderID != 0, hasRemovedSender) | selectBit(o.Subtype != 0, hasSubtype) |
 		selectBit(o.ExtensionData != "", hasExtensionData) | selectBit(o.HoldSite != "", hasHoldSite) |
+		selectBit(len(o.PrunedKeys) > 0, hasPrunedKeys) | selectBit(o.IsRepeated, hasRepeated) |
 		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
@@ -495,8 +508,12 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	if k.takesExtensionData() {
 		allowed |= hasExtensionData
 	}
-	if k == KindHold {
+	switch k {
+	case KindHold:
 		allowed |= hasHoldSite
+	case KindDisclose:
+		allowed |= hasRepeated
+	default:
 	}
 	return allowed
 }
@@ -533,6 +550,8 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 			o.Atomic.Count)
 	case len(o.EditLimits) > MaxEditLimitCount:
 		return fmt.Errorf("edit limits has %d elements, limit is %d", len(o.EditLimits), MaxEditLimitCount)
+	case len(o.PrunedKeys) > MaxPrunedKeyCount:
+		return fmt.Errorf("pruned keys has %d elements, limit is %d", len(o.PrunedKeys), MaxPrunedKeyCount)
 	case len(o.ExtensionData) > extension.MaxDataBytes:
 		return fmt.Errorf("extension data has %d bytes, limit is %d", len(o.ExtensionData), extension.MaxDataBytes)
 	case o.Kind == KindExtension && o.Container == "" && bits&(versionedEvent|hasDeadline|hasReference) != 0:

@@ -44,6 +44,7 @@ const (
 	ActionDisclosed
 	// ActionExtended is that of every KindExtension.
 	ActionExtended
+	ActionPruned
 )
 
 // Flags in the action byte of an encoded Output, for IsExcessRemark, HasExplicitExpiry and IsHolderRemoved.
@@ -57,6 +58,7 @@ var actionNames = []string{
 	"registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
 	"released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
 	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed", "extended",
+	"pruned",
 }
 
 func (a Action) isValid() bool { return a >= 1 && int(a) <= len(actionNames) }
@@ -104,7 +106,8 @@ type Output struct {
 	// cancelled, the released hold, or the corrected or retracted entry. For a late movement whose payload names no
 	// transfer, it is that transfer.
 	Reference uint64
-	// IsExcessRemark marks a remark beyond its sender's RemarkAllowance, which is not in the container's history.
+	// IsExcessRemark marks a remark beyond its sender's RemarkAllowance, which is not in the container's history. From
+	// rule version 6 on, it also marks the disclosure of one.
 	IsExcessRemark bool
 	// HasExplicitExpiry marks, from rule version 4 on, an offer or a request with an OfferExpiry. A correction of the
 	// shared time does not shorten it.

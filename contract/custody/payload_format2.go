@@ -149,6 +149,9 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasHoldSite != 0 {
 		buffer = codec.AppendString(buffer, o.HoldSite)
 	}
+	if bits&hasPrunedKeys != 0 {
+		buffer = codec.AppendList(buffer, o.PrunedKeys, appendKeyLocation)
+	}
 	return buffer
 }
 
@@ -281,12 +284,18 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	if bits&hasHoldSite != 0 {
 		o.HoldSite = readText(reader)
 	}
+	if bits&hasPrunedKeys != 0 {
+		for range reader.ReadCount(MaxPrunedKeyCount) {
+			o.PrunedKeys = append(o.PrunedKeys, readKeyLocation(reader))
+		}
+	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0
 	o.AnswersOffer, o.MayRestoreDeparture = bits&hasAnswersOffer != 0, bits&hasRestorableDeparture != 0
 	if bits&hasHoldScope != 0 {
 		o.HoldScope = HoldAll
 	}
+	o.IsRepeated = bits&hasRepeated != 0
 	o.AsMarked, o.Reverse = bits&hasAsMarked != 0, bits&hasReverse != 0
 	o.IsImmediate, o.ReceiverReports = bits&hasImmediate != 0, bits&hasReceiverReports != 0
 }

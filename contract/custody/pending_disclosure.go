@@ -135,8 +135,19 @@ func (f *Forecast) IsDisclosedBySender(entry *HistoryEntry, recipient string) (b
 	if err != nil || slices.ContainsFunc(queued, isForRecipient) {
 		return err == nil, err
 	}
-	keys, err := loadReceivedKeys(f.state, encodeReceivedKeysKey(recipient, entry.Operation.Container, entry.Index))
-	return slices.ContainsFunc(keys, func(key ReceivedKey) bool { return key.Discloser == entry.Origin }), err
+	container, err := f.GetContainer(entry.Operation.Container)
+	if err != nil {
+		return false, err
+	}
+	return f.HasDisclosed(&container, entry.Index, entry.Origin, recipient)
+}
+
+// HasDisclosed reports whether discloser has sent recipient a key for the entry at index of the history of container.
+func (f *Forecast) HasDisclosed(container *Container, index uint64, discloser, recipient string) (bool, error) {
+	disclosures, err := f.listDisclosures(container, index)
+	return slices.ContainsFunc(disclosures, func(disclosure Disclosure) bool {
+		return disclosure.Discloser == discloser && disclosure.Recipient == recipient
+	}), err
 }
 
 // completePendingDisclosure executes a disclosure with a ReaderRole. It uses no allowance, because its entry has used
@@ -163,7 +174,12 @@ func (e *execution) completePendingDisclosure() contract.Outcome {
 	case len(operation.DisclosedKeys) > 0 && e.Config.GetAnyMember(operation.Company) == nil:
 		return rejectNonMember(operation.Company)
 	}
-	hasNewKey := e.storeDisclosedKeys()
+	hasNewKey := len(operation.DisclosedKeys) > 0
+	if !e.isVersion6 || sender != e.Origin {
+		hasNewKey = e.storeDisclosedKeys()
+	} else if hasNewKey {
+		e.storeKeyMarker(operation.Company, operation.ReaderRole, operation.Container)
+	}
 	if sender == e.Origin {
 		e.State.Delete(key)
 	} else if !hasNewKey {
@@ -171,6 +187,7 @@ func (e *execution) completePendingDisclosure() contract.Outcome {
 	}
 	e.output.Reference = cmp.Or(pending.correctedIndex, operation.Reference) // Feeds read the event from there on.
 	e.isOutsideHistory = !hasNewKey || pending.isExcessRemark
+	e.output.IsExcessRemark = e.isVersion6 && hasNewKey && pending.isExcessRemark
 	return e.commit(ActionDisclosed)
 }
 

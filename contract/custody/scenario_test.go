@@ -72,7 +72,7 @@ func newScenarioWithVersion(t *testing.T, ruleVersion int) scenario {
 
 func (s scenario) execute(origin string, operation Operation) (uint64, contract.Outcome) {
 	s.t.Helper()
-	if operation.Container == "" && operation.Kind != KindAgree && operation.Kind != KindRevoke {
+	if operation.Container == "" && !slices.Contains([]Kind{KindAgree, KindRevoke, KindPrune}, operation.Kind) {
 		operation.Container = number
 	}
 	payload, err := operation.Encode()

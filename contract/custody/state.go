@@ -66,7 +66,7 @@ const (
 	// receivedKeysPrefix + recipient + 0 + index + number: from rule version 4 on, the ReceivedKey of each discloser.
 	receivedKeysPrefix = "g"
 	// disclosureBitmapPrefix + recipient + 0 + index / bitmapEntryCount: from rule version 4 on, a disclosureBitmap.
-	// With no recipient, the union of all those.
+	// With no recipient, the union of all those, which rule version 6 does not use.
 	disclosureBitmapPrefix = "i"
 	// lastWritePrefix + company + 0 + reportAgreementPrefix or pendingDisclosurePrefix: from rule version 4 on, the last
 	// entry that stored such a row of the company. Nodes search for those rows only after it has changed.
@@ -77,6 +77,11 @@ const (
 
 	// extensionPrefix + any bytes: from rule version 6 on, the state of the extensions.
 	extensionPrefix = "X"
+	// keyMarkerPrefix + recipient + 0 + a ReaderRole byte + the start of a number: from rule version 6 on, present if only
+	// the histories of such containers have some of the recipient's keys.
+	keyMarkerPrefix = "G"
+	// Package horizon has the keys that start with H and Q.
+
 	// checkedHoldersKey: from rule version 6 on, a bitmap of the member IDs with extension.Context.ChecksOrigin.
 	checkedHoldersKey = "C"
 )

@@ -96,7 +96,7 @@ func (h *HistoryEntry) MayChangeSummary(company string) bool {
 	case ActionCorrected, ActionRetracted:
 		return true
 	case ActionDisclosed:
-		return h.Operation.Company == company
+		return h.Operation.Company == company && !h.Output.IsExcessRemark
 	case ActionExtended:
 		return h.ChangesOperator()
 	default:

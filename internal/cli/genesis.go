@@ -74,6 +74,8 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 	command.Flags().StringVar(&outputFile, "output", "genesis.json", "`FILE` to write")
 	command.Flags().IntVar(&terms.Version, "rule-version", consortium.DefaultRuleVersion, "version of the shared rules")
 	command.Flag("rule-version").Hidden = true // Only the sandbox and tests found a consortium under another version.
+	command.Flags().IntVar(&terms.EditHorizonSeconds, "edit-horizon-seconds", 0, "age up to which entries can be edited")
+	command.Flag("edit-horizon-seconds").Hidden = true // Only a test of a scaled year shortens it.
 	addContractsFlag(command, &terms.Contracts, extensions)
 	addLimitFlags(command, &terms.Limits)
 	addPrivilegeFlags(command, &named)

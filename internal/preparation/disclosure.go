@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
@@ -48,11 +49,27 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 	if err := p.limitRecipients(next, container, sources); err != nil || len(operation.DisclosedKeys) == 0 {
 		return err
 	}
+	if operation.IsRepeated, err = p.isRepeatedDisclosure(operation, container); err != nil {
+		return err
+	}
 	prediction, err := p.forecast.Predict(p.Opener.Company, operation)
 	if !prediction.IsCommitted() && prediction.Code != custody.CodeAlreadyDisclosed {
 		withholdKeys(operation)
 	}
 	return err
+}
+
+// isRepeatedDisclosure returns the value of operation.IsRepeated.
+func (p *pass) isRepeatedDisclosure(operation *custody.Operation, container *custody.Container) (bool, error) {
+	if !p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion6) {
+		return false, nil
+	}
+	for _, key := range operation.DisclosedKeys {
+		if isSent, err := p.forecast.HasDisclosed(container, key.Index, p.Opener.Company, operation.Company); !isSent {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // checkSuperseded refuses the disclosure next if one of its keys opens a superseded detail.

@@ -28,6 +28,8 @@ const (
 	maxDisclosureCount = 1000
 	// disclosureScanInterval is the minimum time between two scans that find nothing.
 	disclosureScanInterval = 50 * time.Millisecond
+	// A request delays the next scan for at most disclosureOverlapDelay. Otherwise a disclosure would take two rounds.
+	disclosureOverlapDelay = 250 * time.Millisecond
 	// Up to maxHeldDisclosureCount disclosures wait for up to maxDisclosureHoldTime, which is well within the wait of
 	// their recipients' reads.
 	maxHeldDisclosureCount = 20
@@ -42,6 +44,7 @@ func (p *Preparer) RunDisclosures(logger *slog.Logger) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { p.runOrphanedDisclosures(logger) })
+	group.Go(func() { p.runKeyPruning(logger) })
 	for timing.Sleep(p.Lifetime, retryInterval) {
 		if !p.maySendDisclosures() {
 			continue
@@ -69,6 +72,7 @@ func (p *Preparer) sendDisclosuresAsLeader(logger *slog.Logger) error {
 	cursor, cursorResetTime := "", time.Now()
 	// scannedIndex is the last queued disclosure at a scan that found none after cursor.
 	var scannedIndex uint64
+	var window requestWindow
 	for p.maySendDisclosures() && p.Lifetime.Err() == nil {
 		scannedSize := p.Service.GetProgress().Applied.Size
 		var pending []custody.PendingDisclosure
@@ -86,17 +90,34 @@ func (p *Preparer) sendDisclosuresAsLeader(logger *slog.Logger) error {
 			return err
 		})
 		if err == nil && len(pending) > 0 {
-			err = p.sendDisclosures(pending, p.encodePendingDisclosure, logger)
+			err = p.sendDisclosures(pending, p.encodePendingDisclosure, &window, logger)
+		}
+		if err == nil && len(pending) < maxDisclosureCount {
+			err = p.waitForDisclosures(&window)
 		}
 		if err != nil {
 			return err
 		}
-		if len(pending) == 0 {
+		if len(pending) == 0 && len(window) == 0 {
 			p.waitForSharedEntries(scannedSize)
 		}
 		if len(pending) < maxDisclosureCount && time.Since(cursorResetTime) >= disclosureRetryInterval {
+			// The next scan must not find the rows of a request in flight.
+			if err := window.waitForRequests(p.Lifetime, 0); err != nil {
+				return err
+			}
 			cursor, cursorResetTime, scannedIndex = "", time.Now(), 0
 		}
+	}
+	return nil
+}
+
+// waitForDisclosures waits for the requests of window, for at most disclosureOverlapDelay.
+func (p *Preparer) waitForDisclosures(window *requestWindow) error {
+	ctx, cancel := context.WithTimeout(p.Lifetime, disclosureOverlapDelay)
+	defer cancel()
+	if err := window.waitForRequests(ctx, 0); !errors.Is(err, ctx.Err()) {
+		return err
 	}
 	return nil
 }
@@ -110,11 +131,11 @@ func (p *Preparer) waitForSharedEntries(size uint64) {
 	_, _ = p.Service.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Applied.Size != size })
 }
 
-// sendDisclosures submits pending, in requests that a participant can send too, and waits for their outcomes. It skips
+// sendDisclosures submits pending, in requests that a participant can send too, and adds those to window. It skips
 // one for which encode returns no payload.
 func (p *Preparer) sendDisclosures(
 	pending []custody.PendingDisclosure, encode func(*custodyquery.Source, custody.PendingDisclosure) ([]byte, error),
-	logger *slog.Logger,
+	window *requestWindow, logger *slog.Logger,
 ) error {
 	if now := time.Now(); !p.confirmations.hasLease(now) {
 		if err := p.ConfirmState(p.Lifetime, now); err != nil {
@@ -142,11 +163,11 @@ func (p *Preparer) sendDisclosures(
 		logger.Warn("the node cannot prepare some pending disclosures", "count", failureCount, "error", lastFailure)
 	}
 	for chunk := range slices.Chunk(transactions, p.getDisclosureChunkLength(transactions)) {
-		request := service.Request{ID: p.Service.NewRequestID(), Transactions: chunk}
+		var group *service.RequestGroup
 		if len(transactions) <= maxHeldDisclosureCount {
-			request.Group = p.holdDisclosures()
+			group = p.holdDisclosures()
 		}
-		if err := p.submitDisclosures(request); err != nil {
+		if err := p.submitInWindow(window, chunk, group); err != nil {
 			return err
 		}
 	}
@@ -157,8 +178,7 @@ func (p *Preparer) sendDisclosures(
 // batch of a participant costs every voter as much as twenty handoffs.
 func (p *Preparer) holdDisclosures() *service.RequestGroup {
 	group := &service.RequestGroup{}
-	if progress := p.Service.GetProgress(); !replica.NeedsRelay(progress.Keyring.Config, progress.Company) ||
-		!p.heldDisclosures.CompareAndSwap(nil, group) {
+	if !p.isParticipant() || !p.heldDisclosures.CompareAndSwap(nil, group) {
 		return nil
 	}
 	time.AfterFunc(maxDisclosureHoldTime, func() {
@@ -167,28 +187,6 @@ func (p *Preparer) holdDisclosures() *service.RequestGroup {
 		}
 	})
 	return group
-}
-
-// submitDisclosures returns once request has an outcome.
-func (p *Preparer) submitDisclosures(request service.Request) error {
-	result := make(chan error, 1)
-	done := func(response service.Response, err error) {
-		if response.IsPending {
-			err = errNoOutcome
-		}
-		result <- err
-	}
-	// A disclosure without a key is the same in every attempt, but the id is new.
-	done = p.addLeaseRenewal(0, request.Transactions[0].Payload, done)
-	if err := p.Service.Submit(request, minDeliveryTimeout, done); err != nil {
-		return err
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-p.Lifetime.Done():
-		return errNoOutcome
-	}
 }
 
 // getDisclosureChunkLength returns how many of transactions fit into the request of a participant.

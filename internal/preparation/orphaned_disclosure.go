@@ -62,6 +62,7 @@ func (p *Preparer) sendOrphanedDisclosures(sender string, logger *slog.Logger) (
 		}
 		return payload, err
 	}
+	var window requestWindow
 	for cursor := ""; ; {
 		var pending []custody.PendingDisclosure
 		err := p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) (err error) {
@@ -72,7 +73,10 @@ func (p *Preparer) sendOrphanedDisclosures(sender string, logger *slog.Logger) (
 			return err
 		})
 		if err == nil && len(pending) > 0 {
-			err = p.sendDisclosures(pending, encode, logger)
+			err = p.sendDisclosures(pending, encode, &window, logger)
+		}
+		if err == nil {
+			err = window.waitForRequests(p.Lifetime, 0)
 		}
 		if err != nil {
 			return err

@@ -26,15 +26,10 @@ var (
 
 // growingFigures are the known issues. Remove a figure here when it is fixed. Never add one for new code.
 var growingFigures = []string{
-	"row bytes s custody g", // the keys of automatic disclosures
-	"row bytes s custody i", // their bitmaps
-	"row bytes s custody l", // late movements
-	"row bytes s custody E", // corrected entries
-	"row bytes s custody d", // retracted entries
+	"row bytes g", // the recipient's own index of automatic disclosures
 	"row bytes p records",
 	"row bytes n", // undated ids of shared requests
 	"row bytes f", // final refusals
-	snapshotFigure,
 	"file bytes ledger/current/private/catalog",
 	"file bytes ledger/current/shared/catalog",
 }

@@ -42,6 +42,8 @@ const (
 	fleetSize     = 2000
 	burstDuration = 100 * time.Millisecond
 	pollInterval  = 200 * time.Millisecond
+	// editHorizon is the shortest one. Each call of commitRareWrites expires the rows of the one before.
+	editHorizon = time.Second
 )
 
 type scale struct {
@@ -63,6 +65,7 @@ type agingConsortium struct {
 	writeCount, rareRoundCount int64
 	// lastRareIndex is the shared index of the last call of commitRareWrites.
 	lastRareIndex uint64
+	lastRareTime  time.Time
 	// scaledLimits holds the figures that a scaled setting bounds.
 	scaledLimits   map[string]int64
 	undatedIDCount atomic.Int64
@@ -104,7 +107,7 @@ func startAgingConsortium(t *testing.T, selected scale) *agingConsortium {
 	c.Environment = append(c.Environment, fmt.Sprint("GODEBUG=memprofilerate=", heapSampleBytes))
 	require.NoError(t, c.Create(c.newContext(), cluster.Spec{
 		CompanyCount: 4, NodeCount: 1, ParticipantCount: 1, RuleVersion: consortium.LatestRuleVersion,
-		Limits: clustertest.RaisedLimits, ParticipantQuota: 10_000,
+		Limits: clustertest.RaisedLimits, ParticipantQuota: 10_000, EditHorizonSeconds: int(editHorizon.Seconds()),
 	}))
 	for _, node := range c.ListNodes() {
 		settings, err := config.Load(node.ConfigFile)
@@ -169,6 +172,7 @@ func (c *agingConsortium) commitUndated(sender *cluster.Company, transaction *ne
 
 // commitRareWrites sends, from the first company, one write of each kind that the aged mix lacks.
 func (c *agingConsortium) commitRareWrites() {
+	timing.Sleep(c.t.Context(), time.Until(c.lastRareTime.Add(editHorizon+pollInterval)))
 	sender, partner := c.Companies[0], c.Companies[1]
 	container := clustertest.FormatContainerNumber(1)
 	describeEvent := func(eventType string, second int64) *client.Custody {
@@ -187,7 +191,7 @@ func (c *agingConsortium) commitRareWrites() {
 	c.commitUndated(sender, client.Retract(&client.Custody{Container: container, Reference: lateMovement}))
 	position, err := ledger.ParsePosition(c.commitUndated(partner, client.Handoff(arrival)))
 	require.NoError(c.t, err)
-	c.lastRareIndex = position.Index
+	c.lastRareIndex, c.lastRareTime = position.Index, time.Now()
 
 	unknownReader := client.Remark(&client.Custody{Container: container, Remark: "x", Readers: []string{"unknown"}})
 	_, err = c.submitUndated(sender,

@@ -28,6 +28,8 @@ type Source struct {
 	opener             *groupkey.Opener
 	receivedKeys       custody.ReceivedKeyReader
 	isSharedLanePaused bool
+	// These cache the results of searchHistory.
+	historySearch, excessRemarkSearch custody.DisclosureSearch
 	// isRetried is groupkey.Chain.IsRetried.
 	isRetried func(error) bool
 	// scannedBytes counts the reads since BeginScan.

@@ -141,7 +141,7 @@ func (s *Source) FindRecipient(pending custody.PendingDisclosure) (string, error
 }
 
 func (s *Source) openWithReceivedKeys(entry *custody.HistoryEntry) (*custody.EntryKey, error) {
-	received, err := s.receivedKeys.ListKeys(entry.Operation.Container, entry.Index)
+	received, err := s.listReceivedKeys(entry)
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ type Writer struct {
 	Executor *execution.Executor
 	// RejectedOffsets lists the transactions that the last ExecuteTransactions rejected. The next call reuses it.
 	RejectedOffsets []uint64
+	// ObserveTransaction, unless nil, takes each entry of ExecuteTransactions with its final outcome.
+	ObserveTransaction func(index uint64, entry *ledger.Entry)
 
 	scope               contract.Scope
 	keyCursor           execution.KeyCursor
@@ -93,6 +95,9 @@ func (w *Writer) ExecuteTransactions(
 		w.State.Prefetch(w.keyCursor.PredictNextKey())
 		w.Executor.ExecuteNext(w.scope, firstIndex+offset, body, entry)
 		w.AppendEntry(entry)
+		if w.ObserveTransaction != nil {
+			w.ObserveTransaction(firstIndex+offset, entry)
+		}
 		if !entry.Outcome.IsCommitted() {
 			w.RejectedOffsets = append(w.RejectedOffsets, offset)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/disclosureindex"
 	"github.com/nerova-freight/ledger/internal/company/lane"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
@@ -14,7 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-var sharedKeyspaces = []byte{execution.RateLimitKeyPrefix, execution.SharedKeyPrefix}
+var sharedKeyspaces = []byte{execution.RateLimitKeyPrefix, execution.SharedKeyPrefix, disclosureindex.Keyspace}
 
 // chainReplay executes the chains of a rebuild again, in the order of the company ledger.
 type chainReplay struct {

@@ -71,6 +71,7 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 		options: options, id: options.Genesis.ComputeID(), writes: writes,
 		writer: lane.NewWriter(contract.Shared, target, executor), lock: semaphore.NewWeighted(writerWeight),
 	}
+	l.writer.ObserveTransaction = l.indexDisclosures
 	if position == nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: options.Genesis.Encode()})
 		position = new(ComputeGenesisPosition(options.Genesis))

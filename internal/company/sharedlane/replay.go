@@ -104,6 +104,7 @@ func (r *Replayer) replayEntry(data []byte) error {
 
 func (r *Replayer) replayTransaction(index uint64, entry *ledger.Entry, data []byte) error {
 	r.writer.Executor.ChargeTransaction(entry)
+	r.indexDisclosures(index, entry)
 	_, endsBatch := slices.BinarySearch(r.batchEnds, index+1)
 	mismatch := r.replay.AddEntry(index, entry, data, endsBatch)
 	if err := r.writer.Err(); err != nil || mismatch == nil {

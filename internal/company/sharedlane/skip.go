@@ -92,6 +92,7 @@ func (l *Lane) SkipByReplay(ctx context.Context, target *Position) error {
 // OverwriteState replaces the state and the position by those of a later snapshot. The container table never deletes
 // or moves a row, so it needs no second copy.
 func (l *Lane) OverwriteState(snapshot *SnapshotReader) error {
+	l.markDisclosuresSkipped(snapshot)
 	if err := l.loadTable(snapshot); err != nil {
 		return err
 	}

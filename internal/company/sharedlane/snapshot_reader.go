@@ -69,6 +69,7 @@ func (l *Lane) LoadSnapshot(snapshot *SnapshotReader, frontier []chain.Hash, flu
 	if err := l.writer.Chain.SkipTo(checkpoint.Size, checkpoint.Root, frontier); err != nil {
 		return err
 	}
+	l.markDisclosuresSkipped(snapshot)
 	err := l.loadTable(snapshot)
 	var key, value []byte
 	for err == nil {

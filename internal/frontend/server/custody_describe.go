@@ -42,7 +42,7 @@ func (d *describer) describeEntry(
 	}
 	// A malformed payload, and an operation that the API does not offer, stay a ContractCall.
 	decoded, err := custody.DecodeEntry(index, entry)
-	if err != nil || decoded.Operation.Kind == custody.KindCarryOver || decoded.Operation.GetName() == "" {
+	if err != nil || decoded.Operation.Kind.IsInternal() || decoded.Operation.GetName() == "" {
 		return described, nil
 	}
 	if decoded.Access == custody.AccessConfidential {

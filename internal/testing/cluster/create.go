@@ -54,6 +54,8 @@ type Spec struct {
 	// RuleVersion and Limits default to those of `nerova genesis create`.
 	RuleVersion int               `json:"rule_version,omitempty"`
 	Limits      consortium.Limits `json:"limits,omitzero"`
+	// EditHorizonSeconds is that of consortium.Config.
+	EditHorizonSeconds int `json:"edit_horizon_seconds,omitempty"`
 }
 
 func (s *Spec) normalize() error {
@@ -169,6 +171,9 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) (err erro
 	}
 	arguments = append(arguments, fmt.Sprint("--link-mbit-per-second=", c.Spec.Limits.LinkMbitPerSecond),
 		fmt.Sprint("--quota=", c.Spec.Limits.Quota), fmt.Sprint("--registration-limit=", c.Spec.Limits.RegistrationLimit))
+	if c.Spec.EditHorizonSeconds != 0 {
+		arguments = append(arguments, fmt.Sprint("--edit-horizon-seconds=", c.Spec.EditHorizonSeconds))
+	}
 	if c.Spec.RuleVersion != 0 {
 		arguments = append(arguments, "--rule-version", fmt.Sprint(c.Spec.RuleVersion))
 	}
