@@ -31,6 +31,7 @@ State claims and evidence use the control sequence too.
 
 A request can be in different sequences in two histories, if an undetected rollback spans the upgrade or a promotion. A liar that holds the lost batch can then add a second entry for it, after which the company stops with a rollback error.
 Governance operations name their epoch, and evidence and claims are idempotent, so the second entry is rejected unless the client sent a raw operation for the later epoch and has withdrawn it since.
+`TestRetryAfterARollbackAcrossTheUpgradeApprovesOnceAndRevealsTheRollback` shows both entries in either order, without a withdrawal.
 Moving pending control requests at the upgrade would close that, but needs all signatures to be voided, and at a promotion would let a participant sign two batches under one number.
 
 ## Measured

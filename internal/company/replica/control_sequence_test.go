@@ -201,3 +201,43 @@ func TestRestoreRemovesARetryFromTheOtherSequence(t *testing.T) {
 	h.weave(4, h.reloadOutbox()...)
 	require.Equal(t, []string{"a"}, h.listControlPayloads())
 }
+
+// The disk's snapshot precedes the upgrade, so the retry is in the data sequence, and displaces no lost batch.
+func TestRetryAfterARollbackAcrossTheUpgradeApprovesOnceAndRevealsTheRollback(t *testing.T) {
+	for _, isLostBatchFirst := range []bool{false, true} {
+		h := newControlHarness(t, consortium.RuleVersion5)
+		upgrade := governance.Change{RuleVersion: consortium.RuleVersion6}
+		request := encodeRequest(contract.Shared, "proposal", h.makeTransaction(governance.Name, governance.Operation{
+			Kind: governance.KindPropose, Epoch: 1, Change: governance.Change{FaultCount: new(0)},
+		}))
+		h.flush()
+		snapshot, logLength := h.fs.CrashClone(vfs.CrashCloneCfg{}), len(h.log)
+		h.apply(h.enactChange(upgrade)...)
+		lost := h.signWithKeyOf("company0", h.createBatch(request))
+
+		h.fs, h.log, h.epoch = snapshot, h.log[:logLength], 0
+		require.NoError(t, h.crash())
+		h.startTerm(time.Second)
+		h.applyBarrier()
+		h.createBatch(request)
+		h.apply(h.enactChange(upgrade)...)
+		ordered := append(h.reloadOutbox(), lost)
+		require.Equal(t, []uint64{1, firstControlNumber}, listNumbers(ordered))
+		if isLostBatchFirst {
+			slices.Reverse(ordered)
+		}
+		h.weave(3, ordered[0])
+		h.weave(4, ordered[1])
+
+		require.NotEmpty(t, h.getProgress().UnknownBatches)
+		var codes []string
+		for _, entry := range h.readEntries(contract.Shared) {
+			if entry.Origin == "company0" && entry.Transaction.Contract == governance.Name {
+				codes = append(codes, entry.Outcome.Code)
+			}
+		}
+		require.Equal(t, []string{"", governance.CodeAlreadyApproved}, codes)
+		require.Empty(t, h.reloadOutbox())
+		h.requireAuditPasses()
+	}
+}
