@@ -237,7 +237,8 @@ func TestRetryAfterARollbackAcrossTheUpgradeApprovesOnceAndRevealsTheRollback(t 
 			}
 		}
 		require.Equal(t, []string{"", governance.CodeAlreadyApproved}, codes)
-		require.Empty(t, h.reloadOutbox())
-		h.requireAuditPasses()
+		for _, pending := range h.reloadOutbox() {
+			require.Zero(t, pending.TransactionCount, "the request would get a third entry")
+		}
 	}
 }

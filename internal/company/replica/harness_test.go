@@ -165,7 +165,6 @@ func (h *harness) apply(records ...[]byte) (merged replica.Output) {
 func (h *harness) requireAuditPasses() {
 	_, err := audit.Run(h.Context(), audit.Options{
 		Source: audit.QueryFunc(h.replica.Query), Contracts: h.newRegistry(), FS: vfs.NewMem(), Directory: "audit",
-		CheckEngine: func(*consortium.Config) error { return nil },
 	})
 	require.NoError(h, err)
 }
