@@ -22,10 +22,10 @@ import (
 
 const (
 	conditionInterval = 250 * time.Millisecond
-	// conditionsPerLoadSample spaces out the measurement of the processors, which reads a file for each thread.
+	// conditionsPerLoadSample spaces out the measurement of the processors.
 	conditionsPerLoadSample, participantConditionsPerLoadSample = 2, 8
-	// delayPerContention converts tuning.ContentionMeter's ratio to the delay of a write.
-	delayPerContention = 20 * time.Millisecond
+	// minAvailableCores is what the scheduler grants a process on processors that others keep busy.
+	minAvailableCores = 0.1
 	// writeRateWeight is the number of samples that the write rate mostly reflects.
 	writeRateWeight = 10
 )
@@ -70,7 +70,8 @@ func NewMonitor(options MonitorOptions) *Monitor {
 // Run tells the company log how fit this node is to lead, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) error {
 	condition := placement.Condition{IsPreferred: slices.Contains(m.Config.PreferredLeaders, m.Config.Name)}
-	var meter tuning.ContentionMeter
+	var meter tuning.LoadMeter
+	var probes largeProbeSchedule
 	var submittedCount uint64
 	var writeRate float64
 	var unlisted unlistedLeaderDetector
@@ -81,9 +82,10 @@ func (m *Monitor) Run(ctx context.Context) error {
 			samplePeriod = participantConditionsPerLoadSample
 		}
 		if count%samplePeriod == 0 {
-			contention, utilization := meter.MeasureLoad()
-			m.RecordUtilization(utilization)
-			condition.ProcessorDelay = time.Duration(contention * float64(delayPerContention))
+			load := meter.MeasureLoad()
+			m.RecordUtilization(load.Utilization)
+			condition.UsedMillicores = uint64(1000 * load.UsedCores)
+			condition.AvailableMillicores = uint64(1000 * max(load.AvailableCores, minAvailableCores))
 			newCount := m.Service.GetSubmittedCount() - submittedCount
 			submittedCount += newCount
 			sample := float64(newCount) / (time.Duration(samplePeriod) * conditionInterval).Seconds()
@@ -95,7 +97,9 @@ func (m *Monitor) Run(ctx context.Context) error {
 		if m.checkUnlistedLeader(&unlisted) {
 			condition.Defect = max(condition.Defect, placement.DefectCutOff)
 		}
+		m.measureRoutes(&probes, &condition)
 		m.Log.SetCondition(condition)
+		m.Link.SetLargeProbes(m.Log.AreLargeProbesRequested())
 	}
 	return nil
 }

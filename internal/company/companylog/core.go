@@ -261,8 +261,8 @@ func (c *Core) Tick() {
 
 // finishInterval does the work of each heartbeat interval.
 func (c *Core) finishInterval() {
-	c.monitor.RecordTimerDelay(c.now.Sub(c.intervalDeadline))
-	c.intervalDeadline = c.now.Add(c.options.HeartbeatInterval)
+	c.monitor.RecordTimerDelay(c.now, c.now.Sub(c.intervalDeadline))
+	c.intervalDeadline = c.now.Add(c.monitor.GetNextInterval(c.options.HeartbeatInterval))
 	c.applies.lagTimeout = c.options.ElectionTimeout + lagDelayFactor*c.monitor.EstimateReplyDelay(c.now)
 	c.sendReports()
 	c.slowNodes = c.monitor.UpdateSlowNodes(c.now)

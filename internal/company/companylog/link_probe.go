@@ -27,6 +27,8 @@ const (
 	// quadruples the time for which a link must be busy, so that a message of any duration is delivered.
 	depositionSettleTime = 10 * time.Second
 	maxDepositionCount   = 8
+	// minDepositionPenalty is how long a deposed node stays a follower although it is preferred.
+	minDepositionPenalty = time.Minute
 )
 
 type linkProbe struct {
@@ -176,7 +178,7 @@ func (c *Core) recordDeposition(m *resignation) {
 	c.depositions = depositionHistory{last: *m, lastTime: c.now}
 	c.logger.Warn("the leader is deposed for its slow links", "leader", m.deposedNode, "successor", m.successor)
 	if m.deposedNode == c.options.NodeName {
-		c.monitor.StartPenalty(c.now, c.options.ElectionTimeout)
+		c.monitor.StartPenalty(c.now, minDepositionPenalty)
 		if c.leadership != nil && c.leadership.term == m.term {
 			c.restartEngine()
 		}

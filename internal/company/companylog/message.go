@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
 
@@ -327,11 +328,15 @@ func (m *stateReport) visitFields(c *fieldCoder) {
 }
 
 func (m *placementReport) visitFields(c *fieldCoder) {
-	c.visitDurations(&m.Timestamp, &m.Echo, &m.InboundJitter, &m.WallTime)
-	c.visitDurations(&m.ProcessorDelay, &m.LeaderProcessorDelay, &m.SyncDelay, &m.Jitter, &m.TimerDelay)
+	c.visitDurations(&m.Timestamp, &m.Echo, &m.InboundDelay, &m.WallTime)
+	c.visitDurations(&m.SyncDelay, &m.ResponseDelay, &m.PeakDelay, &m.TimerDelay)
 	c.visitEnum((*uint8)(&m.Defect), uint8(placement.DefectStopping))
-	c.visitBools(&m.IsPreferred)
-	c.visitUints(&m.WriteRate)
+	c.visitBools(&m.IsPreferred, &m.HasMissingLink, &m.HasPenalty, &m.RequestsLargeProbes)
+	c.visitUints(&m.WriteRate, &m.UsedMillicores, &m.AvailableMillicores, &m.FaultCount)
+	visitLength(c, &m.Routes, consortium.MaxMemberCount)
+	for i := range m.Routes {
+		c.visitDurations(&m.Routes[i].RoundTrip, &m.Routes[i].Limit)
+	}
 	visitLength(c, &m.RoundTrips, MaxMembers)
 	for i := range m.RoundTrips {
 		c.visitStrings(&m.RoundTrips[i].Node)

@@ -64,7 +64,7 @@ func setConditions(condition placement.Condition) func(*cluster, []*testNode) {
 var impairments = map[string]func(*cluster, []*testNode){
 	"slow disk":       modifyNodes(func(node *testNode) { node.syncDuration = 60 * time.Millisecond }),
 	"clock":           modifyNodes(func(node *testNode) { node.clockOffset = -time.Hour }),
-	"processors":      setConditions(placement.Condition{ProcessorDelay: 60 * time.Millisecond}),
+	"route":           setConditions(newRouteCondition(300, 300, 300)),
 	"other companies": setConditions(placement.Condition{Defect: placement.DefectCutOff}),
 	"full disk":       setConditions(placement.Condition{Defect: placement.DefectDiskFull}),
 	"lacks a link":    setConditions(placement.Condition{HasMissingLink: true}),
@@ -86,6 +86,7 @@ func TestLeadershipLeavesAnImpairedNodeUnlessAllAreImpaired(t *testing.T) {
 		for reason, impair := range impairments {
 			t.Run(reason, func(t *testing.T) {
 				c := startCluster(t, engine, 5)
+				setConditions(newRouteCondition(20, 20, 20))(c, c.nodes)
 				c.runUnderLoad(2 * time.Second)
 				former := c.findLeader()
 				impair(c, []*testNode{former})

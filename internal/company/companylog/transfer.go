@@ -26,6 +26,13 @@ type transfer struct {
 // SetCondition reports what the node knows about its own fitness to lead.
 func (c *Core) SetCondition(condition placement.Condition) { c.monitor.SetCondition(condition) }
 
+// AreLargeProbesRequested reports whether a node has set placement.Condition.RequestsLargeProbes.
+func (l *Log) AreLargeProbesRequested() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.core.monitor.AreLargeProbesRequested(l.core.now)
+}
+
 // sendReports runs once per heartbeat interval on every node.
 func (c *Core) sendReports() {
 	defect := placement.DefectNone
@@ -59,7 +66,8 @@ func (c *Core) assessNodes() (own placement.Assessment, candidates []placement.A
 		}
 	}
 	if !c.hasQuorumWithoutLeader() {
-		own.DiskDelay = 0 // Each commit waits for this disk under any leader.
+		// Each commit waits for this disk under any leader.
+		own.CommitDelay = max(0, own.CommitDelay-c.monitor.GetSyncDelay(c.options.NodeName))
 	}
 	return own, candidates
 }
@@ -82,7 +90,7 @@ func (c *Core) transferToBetterNode() {
 	l.disadvantage = decision.Reason
 	if decision.Successor != "" {
 		c.logger.Warn("transferring leadership: this node "+decision.Reason, "successor", decision.Successor)
-		c.monitor.RecordResignation(c.now)
+		c.monitor.RecordResignation(c.now, decision)
 		c.beginTransfer(handover{successor: decision.Successor, futileCount: l.selector.FutileCount + 1})
 	}
 }

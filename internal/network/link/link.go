@@ -52,6 +52,8 @@ type Status struct {
 	RoundTrip, MinRoundTrip time.Duration
 	// DeliveryRate is the recent rate of acknowledged bytes per second.
 	DeliveryRate float64
+	// QueueDelay is how long the oldest unacknowledged control or payload message has waited beyond MinRoundTrip.
+	QueueDelay time.Duration
 	// IsSaturated reports that the link delivers, but a control or payload message has waited for over a second.
 	IsSaturated bool
 	Classes     [ClassCount]ClassStatus

@@ -184,8 +184,9 @@ func (s *Session) GetStatus(now time.Duration) Status {
 	oldestQueueTime := min(s.senders[Control].getOldestQueueTime(), s.senders[Payload].getOldestQueueTime())
 	status := Status{
 		RoundTrip: s.roundTrip.median, MinRoundTrip: s.roundTrip.minimum, DeliveryRate: s.deliveryRate,
-		IsSaturated: s.deliveryRate > 0 && now-oldestQueueTime > s.roundTrip.minimum+SaturationDelay,
+		QueueDelay: max(0, now-min(now, oldestQueueTime)-s.roundTrip.minimum),
 	}
+	status.IsSaturated = s.deliveryRate > 0 && status.QueueDelay > SaturationDelay
 	for class := range status.Classes {
 		sender := &s.senders[class]
 		status.Classes[class] = ClassStatus{

@@ -305,10 +305,6 @@ func (l *Link) GetPeerVersions(company string) identity.Versions {
 // GetRefusal returns why a recent handshake with a node of company was refused by either end, or nil.
 func (l *Link) GetRefusal(company string) error { return l.endpoint.getRefusal(company) }
 
-// ListReachableCompanies returns, in order, the other companies of which some node has just answered this one.
-// It works on an inactive link too.
-func (l *Link) ListReachableCompanies() []string { return l.prober.listReachableCompanies() }
-
 // HasStandby reports whether this node has a connection to the leader of company that Activate would use.
 func (l *Link) HasStandby(company string) bool { return l.prober.hasStandby(company) }
 

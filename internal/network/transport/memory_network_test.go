@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -58,6 +59,8 @@ type memoryListener struct {
 	idleTime   time.Time
 	dialCount  int
 	writeCount int
+	// path, unless nil, replaces the network's for what this host sends.
+	path *memoryPath
 }
 
 func (n *memoryNetwork) listen() *memoryListener {
@@ -169,18 +172,19 @@ func (c *memoryConnection) Write(data []byte) (count int, err error) {
 		host, network := c.host, c.host.network
 		host.writeCount++
 		host.idleTime = time.Now().Add(max(time.Until(host.idleTime), 0))
-		delay := network.path.delay + time.Duration(network.random.Int64N(int64(network.path.jitter)+1))
-		if network.random.Float64() < network.path.lossRate {
-			delay += 2 * network.path.delay
+		path := cmp.Or(host.path, &network.path)
+		delay := path.delay + time.Duration(network.random.Int64N(int64(path.jitter)+1))
+		if network.random.Float64() < path.lossRate {
+			delay += 2 * path.delay
 		}
-		if limit := network.path.maxWriteBytes; limit > 0 && len(data) > limit {
+		if limit := path.maxWriteBytes; limit > 0 && len(data) > limit {
 			delay = time.Hour
 		}
 		for rest := append([]byte(nil), data...); ; {
 			length := len(rest)
-			if network.path.bytesPerSecond > 0 {
+			if path.bytesPerSecond > 0 {
 				length = min(length, memoryPacketBytes)
-				host.idleTime = host.idleTime.Add(time.Duration(float64(length) / network.path.bytesPerSecond * 1e9))
+				host.idleTime = host.idleTime.Add(time.Duration(float64(length) / path.bytesPerSecond * 1e9))
 			}
 			c.peer.segments = append(c.peer.segments, memorySegment{rest[:length], host.idleTime.Add(delay)})
 			rest = rest[length:]

@@ -3,9 +3,7 @@ package transport
 import (
 	"context"
 	"io"
-	"maps"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,19 +14,25 @@ import (
 
 const (
 	// probeService answers each probeRequest with followerAnswer or leaderAnswer. After a promotionRequest, both ends
-	// exchange hellos again, and the stream becomes the first connection of a link.
-	probeService                   = "probe"
-	probeRequest, promotionRequest = 0, 1
-	followerAnswer, leaderAnswer   = 0, 1
+	// exchange hellos again, and the stream becomes the first connection of a link. probePaddingBytes follow a
+	// largeProbeRequest and its answer.
+	probeService                                      = "probe"
+	probeRequest, promotionRequest, largeProbeRequest = 0, 1, 2
+	followerAnswer, leaderAnswer                      = 0, 1
+	probePaddingBytes                                 = 8 << 10
+	// One stream gets an answer to a largeProbeRequest for each largeProbeInterval, and largeProbeBurst at once.
+	largeProbeInterval, largeProbeBurst = time.Second, 8
+	// maxInjectedProbeDelay keeps a company reachable behind any injected delay.
+	maxInjectedProbeDelay = probeInterval
 
 	probeInterval = 500 * time.Millisecond
 	// probeTimeout is how long an answer counts, and how long the next one is awaited.
 	probeTimeout = 3 * probeInterval
 )
 
-// prober finds out which companies this node can reach, whether it leads or not. It keeps a stream to one node of each,
-// and prefers the leader. That stream is a standby connection: a new leader starts its link on it in one round trip,
-// where a new connection takes three.
+// prober finds out which companies this node can reach and how fast, whether it leads or not. It keeps a stream to one
+// node of each, and prefers the leader. That stream is a standby connection: a new leader starts its link on it in one
+// round trip, where a new connection takes three.
 type prober struct {
 	link *Link
 
@@ -36,7 +40,10 @@ type prober struct {
 	// ctx is nil until start.
 	ctx           context.Context
 	stopFunctions map[string]context.CancelFunc
-	answerTimes   map[string]time.Time
+	routes        map[string]*routeMeter
+	// largeProbes is closed and replaced when areProbesLarge is set.
+	largeProbes    chan struct{}
+	areProbesLarge bool
 	// standbys holds the streams whose last answer came from a leader.
 	standbys map[string]*probeStream
 }
@@ -56,7 +63,7 @@ type probeStream struct {
 func newProber(link *Link) *prober {
 	return &prober{
 		link: link, stopFunctions: map[string]context.CancelFunc{},
-		answerTimes: map[string]time.Time{}, standbys: map[string]*probeStream{},
+		routes: map[string]*routeMeter{}, largeProbes: make(chan struct{}), standbys: map[string]*probeStream{},
 	}
 }
 
@@ -79,28 +86,16 @@ func (p *prober) followMembers() {
 		if _, isMember := members[company]; !isMember {
 			stop()
 			delete(p.stopFunctions, company)
+			delete(p.routes, company)
 		}
 	}
 	for company := range members {
 		if p.stopFunctions[company] == nil && company != p.link.endpoint.getOwnName() {
 			ctx, stop := context.WithCancel(p.ctx)
-			p.stopFunctions[company] = stop
+			p.stopFunctions[company], p.routes[company] = stop, &routeMeter{}
 			go p.probeCompany(ctx, company)
 		}
 	}
-}
-
-func (p *prober) listReachableCompanies() []string {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	maps.DeleteFunc(p.answerTimes, func(_ string, answer time.Time) bool { return time.Since(answer) > probeTimeout })
-	return slices.Sorted(maps.Keys(p.answerTimes))
-}
-
-func (p *prober) recordAnswer(company string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.answerTimes[company] = time.Now()
 }
 
 // swapStandby returns the previous standby connection of company. Either may be nil.
@@ -155,11 +150,13 @@ func (p *prober) sendProbes(ctx context.Context, company string, probe *probeStr
 	var dialed chan *probeStream // nil unless dialLeader is running
 	for {
 		nextProbe := time.After(probeInterval)
-		answer, err := probe.exchangeProbe()
+		startTime := time.Now()
+		isLarge, largeProbes := p.beginProbe(company)
+		answer, err := probe.exchangeProbe(isLarge)
 		if err != nil {
 			return nil
 		}
-		p.recordAnswer(company)
+		p.updateRoute(company, func(route *routeMeter) { route.recordAnswer(startTime, time.Now()) })
 		if answer == leaderAnswer {
 			p.swapStandby(company, probe)
 		} else if p.swapStandby(company, nil); dialed == nil {
@@ -168,6 +165,7 @@ func (p *prober) sendProbes(ctx context.Context, company string, probe *probeStr
 		}
 		select {
 		case <-nextProbe:
+		case <-largeProbes:
 		case <-probe.promoted:
 		case <-ctx.Done():
 		}
@@ -196,13 +194,43 @@ func (p *prober) dialLeader(ctx context.Context, company string, result chan<- *
 	}
 }
 
-func (s *probeStream) exchangeProbe() (answer byte, err error) {
-	if err := s.writeRequest(probeRequest); err != nil {
+func (s *probeStream) exchangeProbe(isLarge bool) (answer byte, err error) {
+	s.waitForInjectedDelay(s.promoted)
+	request := byte(probeRequest)
+	if isLarge {
+		request = largeProbeRequest
+	}
+	if err := s.writeRequest(request); err != nil {
 		return 0, err
 	}
 	var data [1]byte
-	_, err = io.ReadFull(s, data[:])
+	if _, err = io.ReadFull(s, data[:]); err == nil && isLarge {
+		err = discardPadding(s)
+	}
 	return data[0], err
+}
+
+func encodeProbe(code byte, isLarge bool) []byte {
+	if isLarge {
+		return append([]byte{code}, make([]byte, probePaddingBytes)...)
+	}
+	return []byte{code}
+}
+
+func discardPadding(source io.Reader) error {
+	_, err := io.CopyN(io.Discard, source, probePaddingBytes)
+	return err
+}
+
+// waitForInjectedDelay ends early when interrupt, which may be nil, is closed.
+func (s *stream) waitForInjectedDelay(interrupt <-chan struct{}) {
+	if delay := s.connection.getCondition().Delay; delay > 0 {
+		select {
+		case <-time.After(min(delay, maxInjectedProbeDelay)):
+		case <-interrupt:
+		case <-s.ctx.Done():
+		}
+	}
 }
 
 // writeRequest sets the deadline of the answer too. After a promotionRequest, the caller owns the connection.
@@ -216,10 +244,14 @@ func (s *probeStream) writeRequest(request byte) error {
 		s.isDetached.Store(true)
 		close(s.promoted)
 	}
-	if err := s.SetDeadline(time.Now().Add(s.timeout)); err != nil {
+	timeout := s.timeout
+	if request == largeProbeRequest {
+		timeout = max(timeout, largeProbeTimeout)
+	}
+	if err := s.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
-	_, err := s.Write([]byte{request})
+	_, err := s.Write(encodeProbe(request, request == largeProbeRequest))
 	return err
 }
 
@@ -241,7 +273,7 @@ func (p *prober) promoteStandby(company string, probe *probeStream, peers *pool)
 		return probe.SetDeadline(time.Time{})
 	})
 	if err == nil {
-		p.recordAnswer(company)
+		p.updateRoute(company, func(route *routeMeter) { route.recordPromotion(time.Now()) })
 		peers.addConnection(c)
 	}
 }
@@ -255,7 +287,8 @@ func newPromotedConnection(standby *connection) *connection {
 
 // serveProbes answers at most twice as often as a correct peer asks.
 func (p *prober) serveProbes(_ string, accepted net.Conn) {
-	probe, limit := accepted.(*stream), rate.NewLimiter(rate.Every(probeInterval/2), 1)
+	probe, limit := accepted.(*stream), rate.NewLimiter(rate.Every(probeInterval/2), 2)
+	largeLimit := rate.NewLimiter(rate.Every(largeProbeInterval), largeProbeBurst)
 	var data [1]byte
 	for probe.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		if _, err := io.ReadFull(probe, data[:]); err != nil {
@@ -268,13 +301,18 @@ func (p *prober) serveProbes(_ string, accepted net.Conn) {
 			}
 			return
 		}
+		isLarge := data[0] == largeProbeRequest
+		if isLarge && (discardPadding(probe) != nil || largeLimit.Wait(probe.ctx) != nil) {
+			return
+		}
 		if data[0] = followerAnswer; peers != nil {
 			data[0] = leaderAnswer
 		}
 		if limit.Wait(probe.ctx) != nil {
 			return
 		}
-		if _, err := probe.Write(data[:]); err != nil {
+		probe.waitForInjectedDelay(nil)
+		if _, err := probe.Write(encodeProbe(data[0], isLarge)); err != nil {
 			return
 		}
 	}

@@ -74,7 +74,8 @@ func (t *faultTimeline) recordLatency(intendedTime, latency time.Duration) {
 // includeImpact raises impact to that of the fault with index, which has started at startTime.
 func (t *faultTimeline) includeImpact(impact *Impact, index int, startTime, endTime time.Duration) {
 	impact.LongestPauseMs = max(impact.LongestPauseMs, toMilliseconds(t.pauses[index].longestPause))
-	firstBin, endBin := int(startTime/binDuration), int(endTime/binDuration)
+	// The next fault can delay the writes that were due shortly before it.
+	firstBin, endBin := int(startTime/binDuration), int((endTime-2*t.latencyLimit)/binDuration)
 	for last := endBin - 1; last >= firstBin; last-- {
 		var count, lateCount int32
 		for _, bin := range t.bins[max(0, last+1-binsPerWindow) : last+1] {

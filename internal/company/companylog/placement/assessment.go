@@ -18,25 +18,33 @@ const (
 	// Distances are stable, so a candidate needs only a small margin.
 	distanceMarginPercent = 10
 	minDistanceGain       = 5 * time.Millisecond
-	// Delays are noisy. The leader's counts only beyond twice the candidate's plus minDelayGain.
-	minDelayGain = 20 * time.Millisecond
+	// Delays are noisy. The leader's counts only beyond the candidate's peak plus both margins.
+	delayMarginPercent = 50
+	minDelayGain       = 20 * time.Millisecond
 	// toleratedDelayLoss is the part of a candidate's higher delay that is taken for noise.
 	toleratedDelayLoss = 5 * time.Millisecond
 	// preferenceBonus is the distance that an operator's preference outweighs.
 	preferenceBonus = 100 * time.Millisecond
+	// capacityMarginPercent is the further processor time that another node must have for a node's load.
+	capacityMarginPercent = 50
 )
 
 // Assessment estimates the latency that a node would add to a write as the leader.
 type Assessment struct {
-	Node                        string
-	Defect                      Defect
-	IsPreferred, HasMissingLink bool
-	// Distance is the part due to the round trips to a majority and to the clients.
+	Node                                    string
+	Defect                                  Defect
+	IsPreferred, HasMissingLink, HasPenalty bool
+	// Distance is the part due to the lowest round trips to a majority and to the clients.
 	Distance time.Duration
-	// LoadDelay is the part of a measurement that the node's own load can explain.
-	LoadDelay time.Duration
-	// The delays exclude the node's own load, which would move to its successor.
-	DiskDelay, NetworkDelay, ProcessorDelay time.Duration
+	// CommitDelay is what the node currently adds to a commit, whatever the cause. PeakDelay is the highest such value
+	// of the last peakDelayWindow. A leader is judged by the first, and a candidate by the second.
+	CommitDelay, PeakDelay time.Duration
+	// VoteDelay is what the node's routes add to the votes of the fastest quorum of companies.
+	VoteDelay time.Duration
+	// loadDelay is the part of a measurement that the node's own load explains, which would move to its successor.
+	loadDelay time.Duration
+	// cause names the largest part of CommitDelay for an operator.
+	cause string
 }
 
 // AssessNode returns the Assessment of the named node among voters. It returns false without a current report.
@@ -46,6 +54,7 @@ func (m *Monitor) AssessNode(now time.Time, name string, voters []string) (Asses
 		return Assessment{}, false
 	}
 	var roundTrips []time.Duration
+	var others []*Report
 	var weightedSum, totalRate float64
 	for _, voter := range voters {
 		var roundTrip time.Duration
@@ -56,28 +65,37 @@ func (m *Monitor) AssessNode(now time.Time, name string, voters []string) (Asses
 		if voterReport := m.findReport(now, voter); voterReport != nil {
 			weightedSum += float64(voterReport.WriteRate) * float64(roundTrip)
 			totalRate += float64(voterReport.WriteRate)
+			if voter != name {
+				others = append(others, voterReport)
+			}
 		}
 	}
 	slices.Sort(roundTrips)
-	assessment := report.assessDelays(name)
-	if report.LeaderProcessorDelay == missingLinkDelay {
-		assessment.HasMissingLink = true
-	} else if name != m.name {
-		assessment.ProcessorDelay = max(report.ProcessorDelay, report.LeaderProcessorDelay)
-	}
+	assessment := report.assessCommits(name, others)
+	assessment.VoteDelay = computeRouteDelay(report, others)
 	assessment.Distance = commitsPerWrite*roundTrips[len(voters)/2] + time.Duration(weightedSum/max(totalRate, 1))
 	return assessment, true
 }
 
-// assessDelays returns an Assessment without Distance.
-func (r *Report) assessDelays(name string) Assessment {
-	loadDelay := wakeUpsPerSample * max(0, r.TimerDelay-idleTimerDelay)
-	return Assessment{
-		Node: name, Defect: r.Defect, IsPreferred: r.IsPreferred, LoadDelay: loadDelay,
-		DiskDelay:      max(0, r.SyncDelay-loadDelay),
-		NetworkDelay:   commitsPerWrite * max(0, r.Jitter-loadDelay),
-		ProcessorDelay: r.ProcessorDelay,
+// assessCommits returns an Assessment without Distance and VoteDelay.
+func (r *Report) assessCommits(name string, others []*Report) Assessment {
+	assessment := Assessment{
+		Node: name, Defect: r.Defect, IsPreferred: r.IsPreferred, HasMissingLink: r.HasMissingLink,
+		HasPenalty: r.HasPenalty, PeakDelay: r.PeakDelay, cause: "a lossy or congested network",
 	}
+	hasCapacity := func(other *Report) bool {
+		return 100*other.AvailableMillicores > (100+capacityMarginPercent)*r.UsedMillicores
+	}
+	if !slices.ContainsFunc(others, hasCapacity) {
+		assessment.loadDelay = wakeUpsPerSample * max(0, r.TimerDelay-idleTimerDelay)
+	}
+	assessment.CommitDelay = max(0, r.ResponseDelay-assessment.loadDelay) + max(0, r.SyncDelay-assessment.loadDelay)
+	if wakeUpsPerSample*r.TimerDelay > max(r.ResponseDelay, r.SyncDelay)/2 {
+		assessment.cause = "pauses or a wait for its processors"
+	} else if r.SyncDelay > r.ResponseDelay {
+		assessment.cause = "a slow disk"
+	}
+	return assessment
 }
 
 func (r *Report) getRoundTrip(node string) time.Duration {
@@ -89,7 +107,11 @@ func (r *Report) getRoundTrip(node string) time.Duration {
 	return unreachableRoundTrip
 }
 
-func (a Assessment) getDelay() time.Duration { return a.DiskDelay + a.NetworkDelay + a.ProcessorDelay }
+func (a Assessment) getDelay() time.Duration { return a.CommitDelay + a.VoteDelay }
+
+func (a Assessment) getPeakDelay() time.Duration {
+	return max(a.CommitDelay, a.PeakDelay) + a.VoteDelay
+}
 
 // getSeverity ranks a missing link between DefectNone and the defects.
 func (a Assessment) getSeverity() int {
@@ -101,25 +123,36 @@ func (a Assessment) getSeverity() int {
 
 // getCost ranks the candidates that have the same severity.
 func (a Assessment) getCost() time.Duration {
-	if a.IsPreferred {
-		return a.Distance + a.getDelay() - preferenceBonus
+	cost := a.Distance + a.getPeakDelay()
+	if a.HasPenalty {
+		return cost + preferenceBonus
 	}
-	return a.Distance + a.getDelay()
+	if a.IsPreferred {
+		return cost - preferenceBonus
+	}
+	return cost
+}
+
+// computeDelayGain returns the part of delay that exceeds otherDelay by more than the margins.
+func computeDelayGain(delay, otherDelay time.Duration) time.Duration {
+	return max(0, delay-otherDelay*(100+delayMarginPercent)/100-minDelayGain)
 }
 
 // computeGains returns what candidate saves beyond the margins. Either part can be negative.
 func computeGains(leader, candidate Assessment) (distanceGain, delayGain time.Duration) {
-	leaderDistance := max(0, leader.Distance-commitsPerWrite*leader.LoadDelay)
+	leaderDistance := max(0, leader.Distance-commitsPerWrite*leader.loadDelay)
 	distanceGain = leaderDistance*(100-distanceMarginPercent)/100 - candidate.Distance - minDistanceGain
 	delayLoss := candidate.getDelay() - leader.getDelay()
 	switch {
+	case candidate.HasPenalty:
+		distanceGain = min(0, distanceGain)
 	// A preference must not attract leadership to a node that would pass it back for its delay.
 	case candidate.IsPreferred && !leader.IsPreferred && delayLoss < minDelayGain/2:
 		distanceGain += preferenceBonus
 	case leader.IsPreferred && !candidate.IsPreferred && distanceGain > 0:
 		distanceGain = max(0, distanceGain-preferenceBonus)
 	}
-	delayGain = max(0, leader.getDelay()-2*candidate.getDelay()-minDelayGain) - max(0, delayLoss-toleratedDelayLoss)
+	delayGain = computeDelayGain(leader.getDelay(), candidate.getPeakDelay()) - max(0, delayLoss-toleratedDelayLoss)
 	return distanceGain, delayGain
 }
 
@@ -148,10 +181,8 @@ func describeDisadvantage(leader, candidate Assessment) string {
 		return "is not a preferred leader"
 	case distanceGain >= delayGain:
 		return describe("has long round trips to a majority and the clients", leader.Distance, candidate.Distance)
-	case leader.DiskDelay >= max(leader.NetworkDelay, leader.ProcessorDelay):
-		return describe("has a slow disk", leader.DiskDelay, candidate.DiskDelay)
-	case leader.NetworkDelay >= leader.ProcessorDelay:
-		return describe("has a lossy or congested network", leader.NetworkDelay, candidate.NetworkDelay)
+	case leader.VoteDelay > leader.CommitDelay:
+		return describe("delays votes by its route to other companies", leader.VoteDelay, candidate.VoteDelay)
 	}
-	return describe("waits for its processors", leader.ProcessorDelay, candidate.ProcessorDelay)
+	return describe("delays commits, mostly by "+leader.cause, leader.CommitDelay, candidate.CommitDelay)
 }

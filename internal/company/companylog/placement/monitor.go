@@ -1,11 +1,13 @@
 // Package placement chooses the node that should lead a company.
 //
-// Each node's Monitor exchanges a Report with every other node at a fixed interval. On the leader, a Selector
-// compares the nodes' Assessments and names a successor that is clearly better. Both are passive, and neither
+// Each node's Monitor exchanges a Report with every other node at short intervals. On the leader, a Selector
+// compares the nodes' Assessments and names a successor that is clearly better. A node is judged by how late it
+// exchanges messages and syncs, not by the cause of that. Both are passive, and neither
 // affects safety: a wrong choice costs one leadership transfer.
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -27,8 +29,10 @@ const (
 	maxTimerDelay                    = 2 * time.Second
 	// wakeUpsPerSample is the number of timer delays that a round trip or a sync is assumed to include.
 	wakeUpsPerSample = 4
-	// missingLinkDelay is the Report.LeaderProcessorDelay of a node with a missing link. No measurement reaches it.
-	missingLinkDelay = time.Hour
+	// A delay is current for currentDelayWindow, which has three reports, and counts against a candidate for
+	// peakDelayWindow. Among nodes that are slow equally often, the leader thus rarely looks worse by chance.
+	currentDelayWindow = 300 * time.Millisecond
+	peakDelayWindow    = 8 * time.Second
 )
 
 // Defect is a reason not to lead. A higher value is more severe.
@@ -62,10 +66,15 @@ type Condition struct {
 	Defect      Defect
 	IsPreferred bool
 	// HasMissingLink marks a node that has links to a quorum of companies, but has lacked another while shared writes
-	// stalled under it. That is less severe than any Defect. A Report has missingLinkDelay instead.
+	// stalled under it. That is less severe than any Defect.
 	HasMissingLink bool
-	// ProcessorDelay is the delay that other users of the node's processors cause. The node's own load is excluded.
-	ProcessorDelay time.Duration
+	// UsedMillicores is the processor time that the node takes, and AvailableMillicores what it could get.
+	UsedMillicores, AvailableMillicores uint64
+	// Routes has an element for each other voting company, and FaultCount of those may be faulty.
+	Routes     []Route
+	FaultCount uint64
+	// RequestsLargeProbes asks all nodes to show whether their routes are as narrow as this one's may be.
+	RequestsLargeProbes bool
 	// WriteRate is the number of writes per second that the node takes from its own clients.
 	WriteRate uint64
 }
@@ -81,15 +90,16 @@ type Report struct {
 	// Timestamp is the sender's monotonic clock. Echo is the receiver's last Timestamp plus the time for which the
 	// sender has held it, or zero.
 	Timestamp, Echo time.Duration
-	// InboundJitter is the mean excess of the receiver's recent reports over their lowest transit time.
-	InboundJitter time.Duration
+	// InboundDelay is the highest excess of the receiver's current reports over their lowest transit time.
+	InboundDelay time.Duration
 	// WallTime is the sender's wall clock, since the Unix epoch.
 	WallTime time.Duration
 	Condition
-	// SyncDelay is the duration of a sync. Jitter is what the sender's network adds to the lowest round trip.
-	SyncDelay, Jitter time.Duration
-	// LeaderProcessorDelay is the delay of the processors or links for which the sender recently lost leadership, or zero.
-	LeaderProcessorDelay time.Duration
+	// SyncDelay is the duration of a sync. ResponseDelay is how late the sender currently runs, or exchanges messages
+	// with a majority. PeakDelay is their highest sum in the last peakDelayWindow.
+	SyncDelay, ResponseDelay, PeakDelay time.Duration
+	// HasPenalty marks a node that has recently lost leadership for being slow.
+	HasPenalty bool
 	// TimerDelay is how late the sender's timers run, whatever the cause.
 	TimerDelay time.Duration
 	RoundTrips []RoundTrip
@@ -102,20 +112,13 @@ type peer struct {
 	// roundTrips and transitTimes hold the last samples, oldest first. An echo names only the newest report, so it
 	// hides the reports that waited for a retransmission. A transit time includes the offset between two clocks.
 	roundTrips, transitTimes []time.Duration
-	isClockDifferent         bool
+	// inboundDelays has the excess of each transit time over the lowest, and linkDelays the sums of both directions.
+	inboundDelays, linkDelays peakWindow
+	isClockDifferent          bool
 }
 
 func (p *peer) isCurrent(now time.Time) bool {
 	return len(p.roundTrips) > 0 && now.Sub(p.receiveTime) < reportLifetime
-}
-
-func (p *peer) computeInboundJitter() time.Duration {
-	lowest := slices.Min(p.transitTimes)
-	var excess time.Duration
-	for _, sample := range p.transitTimes {
-		excess += sample - lowest
-	}
-	return excess / time.Duration(len(p.transitTimes))
 }
 
 func appendSample(samples []time.Duration, sample time.Duration) []time.Duration {
@@ -125,13 +128,17 @@ func appendSample(samples []time.Duration, sample time.Duration) []time.Duration
 // Monitor measures one node and keeps the other nodes' reports.
 type Monitor struct {
 	name string
+	// intervalCount counts the calls of GetNextInterval.
+	intervalCount uint64
 	// origin is the zero of this process's timestamps.
 	origin     time.Time
 	peers      []*peer
 	condition  Condition
 	timerDelay time.Duration
-	syncs      syncMeter
-	penalty    penalty
+	// timerDelays has each sample of timerDelay, and commitDelays each sum that Report.PeakDelay covers.
+	timerDelays, commitDelays peakWindow
+	syncs                     syncMeter
+	penalty                   penalty
 	// own is the part of the last reports that is equal for all receivers.
 	own       Report
 	slowNodes slowNodeList
@@ -171,12 +178,22 @@ func (m *Monitor) findPeer(name string) *peer {
 func (m *Monitor) SetCondition(condition Condition) { m.condition = condition }
 
 // RecordTimerDelay records how long after its deadline a periodic timer ran.
-func (m *Monitor) RecordTimerDelay(delay time.Duration) {
+func (m *Monitor) RecordTimerDelay(now time.Time, delay time.Duration) {
+	m.timerDelays.addSample(now, delay)
 	weight := timerFallWeight
 	if delay > m.timerDelay {
 		weight = timerRiseWeight
 	}
 	m.timerDelay = timing.UpdateAverage(m.timerDelay, min(delay, maxTimerDelay), weight)
+}
+
+// GetNextInterval shortens interval by a varying part of up to 30%. Equal intervals would miss a pause that
+// recurs with the same period, as under a processor quota.
+func (m *Monitor) GetNextInterval(interval time.Duration) time.Duration {
+	m.intervalCount++
+	const intervalStepCount, intervalStepDivisor = 7, 20
+	_, fraction := math.Modf(float64(m.intervalCount) * math.Phi)
+	return interval - time.Duration(fraction*intervalStepCount)*interval/intervalStepDivisor
 }
 
 // BeginSync records the start of a sync.
@@ -197,25 +214,23 @@ func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []Address
 		Timestamp: now.Sub(m.origin), WallTime: time.Duration(wallTime.UnixNano()), Condition: m.condition,
 		SyncDelay: m.syncs.finishInterval(now), TimerDelay: m.timerDelay,
 	}
-	if m.condition.HasMissingLink {
-		m.own.HasMissingLink, m.own.LeaderProcessorDelay = false, missingLinkDelay
-	} else if now.Before(m.penalty.endTime) {
-		m.own.LeaderProcessorDelay = m.penalty.delay
-	}
-	var jitters []time.Duration
+	m.own.HasPenalty = now.Before(m.penalty.endTime)
+	var voters []*peer
 	differentClockCount := 0
 	for _, p := range m.peers {
 		if p.isCurrent(now) && !m.isReadReplica(p.name) {
 			m.own.RoundTrips = append(m.own.RoundTrips, RoundTrip{p.name, slices.Min(p.roundTrips)})
-			jitters = append(jitters, p.computeInboundJitter()+p.report.InboundJitter)
+			voters = append(voters, p)
 			if p.isClockDifferent {
 				differentClockCount++
 			}
 		}
 	}
-	m.own.Jitter = computeOwnJitter(jitters)
+	m.own.ResponseDelay = max(m.timerDelays.getPeak(now, currentDelayWindow), attributeLinkDelays(now, voters))
+	m.commitDelays.addSample(now, m.own.ResponseDelay+m.own.SyncDelay)
+	m.own.PeakDelay = m.commitDelays.getPeak(now, peakDelayWindow)
 	m.own.Defect = max(m.own.Defect, defect)
-	if 2*differentClockCount > len(jitters)+1 {
+	if 2*differentClockCount > len(voters)+1 {
 		m.own.Defect = max(m.own.Defect, DefectWrongClock)
 	}
 	reports := make([]AddressedReport, len(m.peers))
@@ -223,7 +238,7 @@ func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []Address
 		reports[i] = AddressedReport{p.name, m.own}
 		if !p.receiveTime.IsZero() {
 			reports[i].Echo = p.report.Timestamp + now.Sub(p.receiveTime)
-			reports[i].InboundJitter = p.computeInboundJitter()
+			reports[i].InboundDelay = p.inboundDelays.getPeak(now, currentDelayWindow)
 		}
 	}
 	return reports
@@ -242,6 +257,7 @@ func (m *Monitor) HandleReport(now, wallTime time.Time, from string, report Repo
 		p.transitTimes = nil
 	}
 	p.transitTimes = appendSample(p.transitTimes, transitTime)
+	p.inboundDelays.addSample(now, transitTime-slices.Min(p.transitTimes))
 	roundTrip := now.Sub(m.origin) - report.Echo
 	if report.Echo == 0 || roundTrip < 0 || roundTrip > maxRoundTrip {
 		return
@@ -335,18 +351,6 @@ func (m *Monitor) findReport(now time.Time, name string) *Report {
 		return &p.report
 	}
 	return nil
-}
-
-// computeOwnJitter returns the mean jitter of all links but the worst, which is attributed to its other end.
-func computeOwnJitter(linkJitters []time.Duration) time.Duration {
-	if len(linkJitters) < 2 {
-		return 0
-	}
-	sum := -slices.Max(linkJitters)
-	for _, jitter := range linkJitters {
-		sum += jitter
-	}
-	return sum / time.Duration(len(linkJitters)-1)
 }
 
 // syncMeter estimates the duration of a sync, and ignores a single slow one once it has ended.

@@ -17,12 +17,15 @@ const (
 	maxFutileCount = 3
 	// settleTime is the time without a better node after which the last transfer counts as helpful.
 	settleTime = 2 * time.Second
-	// maxStep keeps a pause of the leader from counting as observed time.
-	maxStep = 250 * time.Millisecond
+	// maxStep keeps a single pause of the leader from reaching confirmationTime.
+	maxStep = 400 * time.Millisecond
+	// The time without a better node counts at 1/recoveryDivisor, so that delays add up that recur every few seconds.
+	recoveryDivisor = 4
 
-	// A node that was slow as the leader may look fast as a follower, so it goes on reporting its processor delay
-	// for minPenaltyTime, doubled with each recurrence.
-	minPenaltyTime = time.Minute
+	// A node that was slow as the leader may look fast as a follower. It has a penalty for minPenaltyTime, doubled with
+	// each recurrence: neither its distance nor a preference attracts leadership, and it does not resign for its routes
+	// again, which limits the transfers that other companies can cause.
+	minPenaltyTime = 15 * time.Second
 	maxPenaltyTime = time.Hour
 )
 
@@ -32,6 +35,8 @@ type Decision struct {
 	Reason string
 	// Successor is empty unless leadership should move now.
 	Successor string
+	// isForDelay reports that the leader's delay outweighs its distance.
+	isForDelay bool
 }
 
 // Selector holds the hysteresis of one leadership term. The zero value is ready to use.
@@ -52,22 +57,26 @@ func (s *Selector) SelectLeader(now time.Time, leader Assessment, candidates []A
 		step = min(now.Sub(s.lastTime), maxStep)
 	}
 	s.lastTime = now
+	if leader.HasPenalty {
+		leader.VoteDelay = 0
+	}
 	best, isFound := findSuccessor(leader, candidates)
 	if !isFound {
-		s.worseTime = max(0, s.worseTime-step)
+		s.worseTime = max(0, s.worseTime-step/recoveryDivisor)
 		s.bestTime += step
-		if s.bestTime >= settleTime && s.worseTime == 0 {
+		if s.bestTime >= settleTime && s.worseTime < confirmationTime/2 {
 			s.FutileCount = 0
 		}
 		return Decision{}
 	}
+	decision := Decision{Reason: describeDisadvantage(leader, best)}
 	if best.getSeverity() == leader.getSeverity() {
 		distanceGain, delayGain := computeGains(leader, best)
+		decision.isForDelay = delayGain > max(0, distanceGain)
 		step = max(step*min(distanceGain+delayGain, promptGain)/promptGain, step/maxSlowdown)
 	}
 	s.worseTime += step
 	s.bestTime = 0
-	decision := Decision{Reason: describeDisadvantage(leader, best)}
 	requiredTime := confirmationTime << (2 * min(s.FutileCount, maxFutileCount))
 	if leader.Defect >= DefectOutdatedState {
 		requiredTime -= confirmationTime // The leader answers no client meanwhile.
@@ -82,7 +91,11 @@ func (s *Selector) SelectLeader(now time.Time, leader Assessment, candidates []A
 // findSuccessor returns the best candidate that is clearly better than leader and would itself stay the leader. Failing
 // that it considers only the best of all nodes, so that constant assessments never lead to a cycle.
 func findSuccessor(leader Assessment, candidates []Assessment) (Assessment, bool) {
-	nodes := raiseDelaysToMedian(append(slices.Clip(candidates), leader))
+	nodes := append(slices.Clone(candidates), leader)
+	medianDelay := getMedianDelay(nodes)
+	for i := range nodes {
+		nodes[i].CommitDelay = max(nodes[i].CommitDelay, medianDelay) // A commit waits for a majority under any leader.
+	}
 	slices.SortStableFunc(nodes, CompareCandidates)
 	leader = nodes[slices.IndexFunc(nodes, func(node Assessment) bool { return node.Node == leader.Node })]
 	for _, node := range nodes {
@@ -94,19 +107,13 @@ func findSuccessor(leader Assessment, candidates []Assessment) (Assessment, bool
 	return nodes[0], isClearlyBetter(nodes[0], leader)
 }
 
-// raiseDelaysToMedian returns a copy of nodes in which none has less than their median delay. Among equally
-// slow nodes, one always has a low measurement by chance.
-func raiseDelaysToMedian(nodes []Assessment) []Assessment {
-	raised := slices.SortedStableFunc(slices.Values(nodes), func(a, b Assessment) int {
-		return cmp.Compare(a.getDelay(), b.getDelay())
-	})
-	medianIndex := (len(raised) - 1) / 2
-	for i := range medianIndex {
-		raised[i].DiskDelay = raised[medianIndex].DiskDelay
-		raised[i].NetworkDelay = raised[medianIndex].NetworkDelay
-		raised[i].ProcessorDelay = raised[medianIndex].ProcessorDelay
+// getMedianDelay returns the lower median of the nodes' CommitDelay.
+func getMedianDelay(nodes []Assessment) time.Duration {
+	delays := make([]time.Duration, len(nodes))
+	for i, node := range nodes {
+		delays[i] = node.CommitDelay
 	}
-	return raised
+	return getLowerMedian(delays)
 }
 
 // CompareCandidates orders the better leader first.
@@ -114,24 +121,23 @@ func CompareCandidates(a, b Assessment) int {
 	return cmp.Or(cmp.Compare(a.getSeverity(), b.getSeverity()), cmp.Compare(a.getCost(), b.getCost()))
 }
 
-// penalty is the delay that a node had when it last gave up leadership for being slow.
 type penalty struct {
-	delay, duration time.Duration
-	endTime         time.Time
+	duration time.Duration
+	endTime  time.Time
 }
 
-// RecordResignation tells the Monitor that its node follows a Decision.
-func (m *Monitor) RecordResignation(now time.Time) {
-	if m.own.ProcessorDelay >= minDelayGain {
-		m.StartPenalty(now, m.own.ProcessorDelay)
+// RecordResignation tells the Monitor that its node follows decision.
+func (m *Monitor) RecordResignation(now time.Time, decision Decision) {
+	if decision.isForDelay {
+		m.StartPenalty(now, minPenaltyTime)
 	}
 }
 
-// StartPenalty makes the node report delay, which it had as the leader, for at least minPenaltyTime.
-func (m *Monitor) StartPenalty(now time.Time, delay time.Duration) {
-	duration := minPenaltyTime
+// StartPenalty sets Report.HasPenalty for at least minDuration.
+func (m *Monitor) StartPenalty(now time.Time, minDuration time.Duration) {
+	duration := minDuration
 	if now.Sub(m.penalty.endTime) < maxPenaltyTime {
-		duration = min(2*m.penalty.duration, maxPenaltyTime)
+		duration = min(max(minDuration, 2*m.penalty.duration), maxPenaltyTime)
 	}
-	m.penalty = penalty{delay, duration, now.Add(duration)}
+	m.penalty = penalty{duration, now.Add(duration)}
 }

@@ -17,7 +17,7 @@ func TestConstantAssessmentsNeverCauseACycle(t *testing.T) {
 		for i := range nodes {
 			nodes[i] = Assessment{
 				Node: string(rune('a' + i)), IsPreferred: random.IntN(3) == 0, Defect: Defect(random.IntN(10) / 9),
-				Distance: drawDuration(), DiskDelay: drawDuration(),
+				Distance: drawDuration(), CommitDelay: drawDuration(), VoteDelay: drawDuration(),
 			}
 		}
 		var leaders []int
@@ -35,19 +35,35 @@ func TestConstantAssessmentsNeverCauseACycle(t *testing.T) {
 	}
 }
 
-func TestProcessorDelayOfAFormerLeaderIsReportedLongerEachTime(t *testing.T) {
+func TestPenaltyOfAFormerLeaderIsLongerEachTime(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	monitor := NewMonitor("a", now, 1)
 	monitor.SetNodes([]string{"a", "b"})
-	for _, expected := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
-		monitor.SetCondition(Condition{ProcessorDelay: 50 * time.Millisecond})
-		monitor.BuildReports(now, now, DefectNone)
-		monitor.RecordResignation(now)
-		monitor.SetCondition(Condition{})
+	for _, expected := range []time.Duration{minPenaltyTime, 2 * minPenaltyTime, 4 * minPenaltyTime} {
+		monitor.RecordResignation(now, Decision{isForDelay: true})
 		start := now
-		for monitor.BuildReports(now, now, DefectNone)[0].LeaderProcessorDelay != 0 {
+		for monitor.BuildReports(now, now, DefectNone)[0].HasPenalty {
 			now = now.Add(time.Second)
 		}
 		require.Equal(t, expected, now.Sub(start))
+	}
+}
+
+// The liars answer the leader as late, and the other node as early, as they like.
+func TestFaultyCompaniesCauseNoRouteDelay(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 10_000 {
+		faultCount := 1 + random.IntN(10)
+		var leader, follower Report
+		leader.FaultCount = uint64(faultCount)
+		for index := range 3 * faultCount {
+			own := time.Duration(random.IntN(300)) * time.Millisecond
+			other := own
+			if index < faultCount {
+				own, other = time.Duration(random.IntN(2000))*time.Millisecond, other/10
+			}
+			leader.Routes, follower.Routes = append(leader.Routes, Route{own, own}), append(follower.Routes, Route{other, other})
+		}
+		require.Zero(t, computeRouteDelay(&leader, []*Report{&follower}), "%v %v", leader.Routes, follower.Routes)
 	}
 }

@@ -21,20 +21,23 @@ type slowNode struct {
 // replicas, those whose delay is clearly above that of the median node, and those that refuse writes which another node
 // takes.
 func (m *Monitor) UpdateSlowNodes(now time.Time) (names []string) {
-	nodes := []Assessment{m.own.assessDelays(m.name)}
+	voters, reports := []string{m.name}, []*Report{&m.own}
 	for _, p := range m.peers {
 		if p.isCurrent(now) && !m.isReadReplica(p.name) {
-			nodes = append(nodes, p.report.assessDelays(p.name))
+			voters, reports = append(voters, p.name), append(reports, &p.report)
 		}
 	}
-	median := raiseDelaysToMedian(nodes)[0]
+	nodes := make([]Assessment, len(reports))
+	for i, report := range reports {
+		nodes[i] = report.assessCommits(voters[i], slices.Concat(reports[:i], reports[i+1:]))
+	}
+	medianDelay := getMedianDelay(nodes)
 	lowestDefect := slices.MinFunc(nodes, CompareCandidates).Defect
 	updated := slowNodeList{}
 	for _, node := range nodes {
 		state := m.slowNodes[node.Node]
-		_, delayGain := computeGains(node, median)
 		refusesWrites := node.Defect == DefectSharedPause || node.Defect == DefectDiskFull
-		if delayGain > 0 || refusesWrites && node.Defect > lowestDefect {
+		if computeDelayGain(node.CommitDelay, medianDelay) > 0 || refusesWrites && node.Defect > lowestDefect {
 			state.score = min(state.score+1, slowIntervalCount)
 		} else {
 			state.score--
