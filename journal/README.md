@@ -56,6 +56,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Read replicas](read-replicas.md)
 - [Relaying the log through followers](relaying.md)
 - [One rule for choosing the leader, and timeouts that grow](leader-choice.md)
+- [Masking one slow node](slow-nodes.md)
 - [Detecting a failed or unfit leader](failover.md)
 - [Voting with a disk that may be old](stale-disks.md)
 - [Power losses with one sync a commit](power-loss.md)

@@ -2,6 +2,7 @@ package companylog
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -61,9 +62,10 @@ func startIdleCluster(t *testing.T, engine local.Factory, nodeCount int) *cluste
 
 func TestLeaderWithRepeatedPausesIsReplacedOnce(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	pausesAndPeriods := [][2]time.Duration{{300, 350}, {450, 500}, {80, 100}, {75, 115}, {150, 330}, {400, 1000}}
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for _, nodeCount := range []int{3, 5} {
-			for _, milliseconds := range [][2]time.Duration{{300, 350}, {450, 500}, {80, 100}, {75, 115}, {150, 330}, {400, 1000}} {
+			for _, milliseconds := range pausesAndPeriods {
 				pause, period := milliseconds[0]*time.Millisecond, milliseconds[1]*time.Millisecond
 				c := startIdleCluster(t, engine, nodeCount)
 				slow := c.findLeader()
@@ -97,10 +99,10 @@ func TestEquallyFrequentPausesCauseNoTransfer(t *testing.T) {
 	for _, meanGap := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, time.Second} {
 		for _, nodeCount := range []int{3, 5} {
 			c := startIdleCluster(t, engines[0], nodeCount)
-			resumeTimes := map[*testNode]time.Duration{}
+			random, resumeTimes := rand.New(rand.NewPCG(1, 2)), map[*testNode]time.Duration{}
 			require.Empty(t, c.runWithPauses(time.Minute, func(node *testNode, elapsed time.Duration) bool {
-				if elapsed > resumeTimes[node] && c.random.Int64N(int64(meanGap)) < int64(stepDuration) {
-					resumeTimes[node] = elapsed + time.Duration(c.random.Int64N(int64(150*time.Millisecond)))
+				if elapsed > resumeTimes[node] && random.Int64N(int64(meanGap)) < int64(stepDuration) {
+					resumeTimes[node] = elapsed + time.Duration(random.Int64N(int64(150*time.Millisecond)))
 				}
 				return elapsed < resumeTimes[node]
 			}), "%d nodes, gaps of %s", nodeCount, meanGap)

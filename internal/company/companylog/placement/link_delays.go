@@ -20,7 +20,8 @@ func attributeLinkDelays(now time.Time, voters []*peer) time.Duration {
 	for _, p := range voters {
 		delay := p.inboundDelays.getPeak(now, currentDelayWindow) + p.report.InboundDelay
 		p.linkDelays.addSample(now, delay)
-		currentDelays, recentDelays = append(currentDelays, delay), append(recentDelays, p.linkDelays.getPeak(now, lossWindow))
+		currentDelays = append(currentDelays, delay)
+		recentDelays = append(recentDelays, p.linkDelays.getPeak(now, lossWindow))
 		if delay > 2*p.report.PeakDelay {
 			highestDelay = max(highestDelay, delay)
 		}
