@@ -1,0 +1,36 @@
+# Masking one slow node
+
+## Problem
+
+[The choice of the leader](leader-choice.md) had one detector for each cause: the sync time, the links' jitter, and the kernel's figures for run-queue waits
+and stolen time. It subtracted late timers as the node's own load. A stopped process has late timers and no run-queue wait, so a leader that was paused for 300
+of each 350 ms kept leading. No figure covered the routes to other companies. The stolen time, on the other hand, moved leaders whether or not a write had waited.
+
+## One judgement of the leader
+
+A node's **commit delay** is how late it runs or exchanges reports with a majority, plus its sync time. Its **vote delay** is how much later its probes return
+from the fastest n - f companies than those of the company's other nodes. Neither asks for the cause. The kernel's figures are gone.
+
+- **The leader is judged by its peak of the last 300 ms, and a candidate by its peak of the last 8 s.** The limits are percentiles, so a mean hides what matters:
+  a pause of 80 ms twice a second has a mean of 6 ms. With equal windows, one of several equally noisy nodes would always look better by chance.
+- **The time with a better node adds up, and leaks at a quarter of that rate.** One pause counts for at most 0.7 s of the necessary second. Two of 400 ms that are a second apart suffice.
+- **Own load is a question of capacity.** Late timers are excused only if no other node could give the role half as much processor time again as the leader
+  takes. That holds for a saturated leader among equal machines, and for all nodes of an overloaded host. It does not hold for a paused or starved process, or one under a quota.
+- **A liar cannot cause a vote delay.** The n - f fastest round trips alone are not enough: on three continents, f companies that answer the leader late and a follower
+  early move that figure from the nearest continent to the farthest. The delay must therefore also show for more than f companies one by one, where one that is down counts.
+  Beyond the fault model, a node resigns for its routes at most once in its penalty, which doubles from 15 s to an hour.
+- **A narrow route shows only under load,** and a saturated link would be late under any leader. So the leader's real links only trigger a comparison: when more than f are 100 ms late,
+  all nodes pad their probes to 8 KiB for 2 s. The leader's may take four times as long as a follower's, since it shares its route. Padding every probe would take more
+  than the narrowest supported link has.
+
+Two seconds of evidence cannot rule out chance. In simulated time, each of three or five nodes was paused for up to 150 ms at random, for 10 minutes. With mean gaps of 0.3, 1 and 10 s,
+the leader never moved. With 3 s it moved once among three nodes, and three times among five. Another seed moved it once, 3 s after pauses with gaps of 1 s had begun, when the
+candidates had no history yet. Twenty real nodes on four cores caused no transfer in 20 s each at 20,000 unbatched writes a second, at 150,000 offered of which 114,000 committed, and with all routes at 60 kB/s.
+
+## What was wrong at first
+
+- **Reports at equal intervals missed a pause with the same period.** With 80 of each 100 ms, which is the period of a processor quota, the leader's timer fell into step with the pauses,
+  and the replacement took 3.2 s. A saturated leader looked punctual to itself, and was replaced. Each interval is now shorter by a varying 0 to 30%.
+- **The link that a majority needs hid packet loss.** With a fifth of the leader's messages late, three of four links are rarely late at once, and it led for over 30 s. One late link
+  to a punctual node now counts too, if most links were late within 1.5 s.
+- **The benchmark blamed a fault for the next one.** Writes that were due just before the next fault made a recovery read "never".
