@@ -86,6 +86,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 ## Backup and restore
 
 - [Archive and backup](archive-and-backup.md)
+- [The cold tier](cold-tier.md)
 - [Using an object store](object-store.md)
 - [Continuous backup](continuous-backup.md)
 - [Lineages](lineages.md)

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
 	"sync"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/company/coldtier"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/diskspace"
 	"github.com/nerova-freight/ledger/internal/network/peercall"
@@ -22,13 +24,17 @@ const maxRecentBytes = 2 << 30
 type maintenance struct {
 	client   *catchup.Client
 	repairer *catchup.Repairer
-	// archiver runs only if an archive is configured.
+	// archiver and coldTier run only if an archive is configured.
 	archiver     *archive.Archiver
+	coldTier     coldtier.Tier
 	rebuildState storage.RebuildFunc
 	users        storageUsers
 	// bindMutex serializes the calls of bindStorage.
 	bindMutex sync.Mutex
 }
+
+// getArchiveFailure returns why archiving has failed, or nil.
+func (m *maintenance) getArchiveFailure() error { return cmp.Or(m.archiver.Err(), m.coldTier.Err()) }
 
 // openMaintenance creates the parts, and returns the options to open the storage with.
 func (n *node) openMaintenance() storage.Options {
@@ -38,6 +44,7 @@ func (n *node) openMaintenance() storage.Options {
 	n.maintenance.client = n.NewCatchupClient(n.mesh, n.GetStorageDirectory(), options)
 	n.maintenance.repairer = catchup.NewRepairer()
 	options.OnSegmentDamage = n.maintenance.repairer.ReportDamage
+	n.enableColdCache(&options.Cold)
 
 	n.stateMachine = newStateMachine(n)
 	server := catchup.NewServer(n.stateMachine, int64(n.Config.Storage.TransferRate), n.Logger)
@@ -89,6 +96,7 @@ func (n *node) startMaintenance() {
 	n.startTasks(n.disks.Run)
 	n.backup.startUploader(n.ctx, n.group, n.log)
 	if n.Config.Archive.URL != "" {
+		n.startColdTier()
 		n.group.Go(func() error {
 			n.maintenance.archiver.Run(n.ctx)
 			return nil

@@ -46,8 +46,10 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.disks.CheckSpace() != nil)
 	sink.AddGauge("damaged_segments", "Segment files that await repair from another node.",
 		float64(n.countDamagedSegments()))
-	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment failed.",
-		n.maintenance.archiver.Err() != nil)
+	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment or an index failed.",
+		n.maintenance.getArchiveFailure() != nil)
+	sink.AddGauge("purged_index_entries", "Private entries whose records the node indexes only in the archive.",
+		float64(n.maintenance.coldTier.GetPurgedSize()))
 	sink.AddGauge("diverged_ledgers", "Diverged ledgers that await an operator.", float64(len(n.listDivergedLedgers())))
 	transfer, isRunning := n.maintenance.client.GetProgress()
 	if !isRunning {

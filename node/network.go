@@ -26,7 +26,7 @@ func (n *node) openNetwork(credentials *pki.Credentials) transport.Options {
 
 	meshOptions := options
 	meshOptions.Listener = n.listeners.company
-	meshOptions.Versions = n.addPrivateVersions(listConsortiumVersions())
+	meshOptions.Versions = n.addColdTierVersion(n.addPrivateVersions(listConsortiumVersions()))
 	meshOptions.CheckRevocation = func(name string, issueTime time.Time, isStream bool) error {
 		return n.revocations.CheckCertificate(name, issueTime, isStream)
 	}

@@ -26,7 +26,7 @@ func (n *node) listStorageProblems() (problems []string) {
 	if err := n.maintenance.client.Err(); err != nil {
 		problems = append(problems, "the last copy of the ledger failed: "+err.Error())
 	}
-	if err := n.maintenance.archiver.Err(); err != nil {
+	if err := n.maintenance.getArchiveFailure(); err != nil {
 		problems = append(problems, "archiving fails: "+err.Error())
 	}
 	problems = append(problems, n.backup.listProblems()...)

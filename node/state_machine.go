@@ -151,12 +151,20 @@ func (m *stateMachine) CreateSnapshot(
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	// A ledger that differs from the other nodes' must not spread. A voter that has one reports it within the timeout.
-	if err := m.log.ConfirmState(ctx, m.pipeline.GetAppliedIndex()); err != nil && !m.log.HasOnlyState() {
+	if err := m.confirmState(ctx); err != nil {
 		snapshot.Close()
-		return nil, fmt.Errorf("compare the ledger with the other nodes': %w", err)
+		return nil, err
 	}
 	return snapshot, nil
+}
+
+// confirmState keeps a ledger that differs from the other nodes' from spreading. A voter that has one reports it within
+// the timeout of ctx.
+func (m *stateMachine) confirmState(ctx context.Context) error {
+	if err := m.log.ConfirmState(ctx, m.pipeline.GetAppliedIndex()); err != nil && !m.log.HasOnlyState() {
+		return fmt.Errorf("compare the ledger with the other nodes': %w", err)
+	}
+	return nil
 }
 
 // UseStorage implements catchup.Source.

@@ -40,6 +40,22 @@ func VisitWrittenKeys(entry *ledger.Entry, visit func(key []byte)) error {
 	return walkWrites(entry, func(next clause) { visit(next.key) })
 }
 
+// VisitWrittenRows calls visit with each row of the state that the entry at index has written, in order. row is nil for
+// a deletion.
+func VisitWrittenRows(entry *ledger.Entry, index uint64, visit func(key, row []byte)) error {
+	version := uint64(decodeStoredVersion(index, entry.Outcome.Output))
+	return walkWrites(entry, func(next clause) {
+		switch next.kind {
+		case clausePut:
+			visit(next.key, codec.AppendUint([]byte{rowVersion}, version))
+		case clauseIncrement:
+			visit(next.key, encodeRowWithValue(version, encodeIncremented(encodedValue{next.value, next.encoding})))
+		default:
+			visit(next.key, nil)
+		}
+	})
+}
+
 // ListChanges returns the versions that the entry at index gave the records whose keys start with prefix, in key
 // order. Their values alias entry.
 func ListChanges(lineages ledger.Lineages, entry *ledger.Entry, index uint64, prefix string) ([]Record, error) {

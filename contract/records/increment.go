@@ -131,7 +131,7 @@ func (i *incrementer) applyClause(ctx *contract.Context, next clause, version ui
 	if outcome.IsCommitted() {
 		stored := encodeIncremented(encodedValue{changed, value.encoding})
 		i.output = codec.AppendBytes(codec.AppendInt(i.output, sum), stored)
-		ctx.State.Put(next.key, append(codec.AppendUint([]byte{rowVersionWithValue}, version), stored...))
+		ctx.State.Put(next.key, encodeRowWithValue(version, stored))
 	}
 	return outcome
 }

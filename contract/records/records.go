@@ -103,6 +103,10 @@ func readRow(state contract.Reader, key []byte) (version StoredVersion, value []
 	return decodeRow(row)
 }
 
+func encodeRowWithValue(version uint64, value []byte) []byte {
+	return append(codec.AppendUint([]byte{rowVersionWithValue}, version), value...)
+}
+
 func decodeRow(row []byte) (version StoredVersion, value []byte, err error) {
 	reader := codec.NewReader(row)
 	if len(row) > 0 && row[0] == rowVersionWithValue {

@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -88,6 +89,9 @@ func (s *Settings) GetStorageOptions() storage.Options {
 			OnRepair: func(cause error) { s.Logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
 		},
 		SegmentBytes: int64(s.Config.Storage.SegmentSize),
+	}
+	if private := s.Archives[storage.PrivateChain]; private != nil {
+		options.Cold = cold.Options{Objects: private.GetColdObjects(), Key: s.Secret.DeriveKey("cold tier v1")}
 	}
 	for id, chainArchive := range s.Archives {
 		if chainArchive != nil {

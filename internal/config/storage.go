@@ -15,7 +15,10 @@ const (
 	defaultContainerIndexMemory ByteSize = 1 << 30
 	defaultArchiveCacheSize     ByteSize = 1 << 30
 	defaultLocalSize            ByteSize = 64 << 30
+	defaultFilterCacheSize      ByteSize = 256 << 30
+	defaultMinExportedSize      ByteSize = 256 << 20
 
+	defaultExportInterval     = 6 * time.Hour
 	defaultBaseBackupInterval = 24 * time.Hour
 	defaultBackupRetention    = 7 * 24 * time.Hour
 
@@ -86,7 +89,8 @@ func (s Storage) validate(checkField func(name string, err error)) {
 	}
 }
 
-// Archive configures the store of the sealed segments and the continuous backup. An empty URL disables both.
+// Archive configures the store of the sealed segments, the cold tier and the continuous backup. An empty URL disables
+// them.
 type Archive struct {
 	// URL is s3://BUCKET/PREFIX, or the path of an existing directory.
 	URL string `toml:"url,omitempty"`
@@ -94,6 +98,10 @@ type Archive struct {
 	LocalSize ByteSize `toml:"local_size,omitempty"`
 	// CacheSize limits the local copies of the archived segments' indexes. Zero selects the default.
 	CacheSize ByteSize `toml:"cache_size,omitempty"`
+	// ExportInterval is the time between two exports of the old rows of the indexes. Zero selects the default.
+	ExportInterval Duration `toml:"export_interval,omitempty"`
+	// FilterCacheSize limits the local copies of those rows' filters. Zero selects the default.
+	FilterCacheSize ByteSize `toml:"filter_cache_size,omitempty"`
 	// Endpoint is the http or https URL of the S3 service.
 	Endpoint string `toml:"endpoint,omitempty"`
 	Region   string `toml:"region,omitempty"`
@@ -126,6 +134,25 @@ func (a *Archive) GetLocalSize() ByteSize { return cmp.Or(a.LocalSize, defaultLo
 // GetCacheSize returns CacheSize or its default.
 func (a *Archive) GetCacheSize() ByteSize { return cmp.Or(a.CacheSize, defaultArchiveCacheSize) }
 
+// GetFilterCacheSize returns FilterCacheSize or its default.
+func (a *Archive) GetFilterCacheSize() ByteSize {
+	return cmp.Or(a.FilterCacheSize, defaultFilterCacheSize)
+}
+
+// GetExportInterval returns ExportInterval or its default.
+func (a *Archive) GetExportInterval() time.Duration {
+	return cmp.Or(time.Duration(a.ExportInterval), defaultExportInterval)
+}
+
+// GetMinExportedSize returns the size of the indexes from which exports start. A small company gains nothing from them,
+// and so depends on no archive for its writes unless it sets ExportInterval.
+func (a *Archive) GetMinExportedSize() ByteSize {
+	if a.ExportInterval != 0 {
+		return 0
+	}
+	return defaultMinExportedSize
+}
+
 // GetBucket returns the parts of an s3 URL. isS3 is false for a directory.
 func (a *Archive) GetBucket() (bucket, prefix string, isS3 bool) {
 	path, isS3 := strings.CutPrefix(a.URL, "s3://")
@@ -155,6 +182,7 @@ func (a *Archive) validate(checkField func(name string, err error)) {
 	}
 	checkSize("archive.local_size", a.LocalSize)
 	checkSize("archive.cache_size", a.CacheSize)
+	checkSize("archive.filter_cache_size", a.FilterCacheSize)
 	checkDuration := func(name string, value time.Duration) {
 		if value != 0 && value < time.Second {
 			checkField(name, fmt.Errorf("is %s, expected at least 1s", value))
@@ -162,6 +190,7 @@ func (a *Archive) validate(checkField func(name string, err error)) {
 			checkField(name, errors.New("requires archive.url"))
 		}
 	}
+	checkDuration("archive.export_interval", time.Duration(a.ExportInterval))
 	checkDuration("archive.base_backup_interval", time.Duration(a.BaseBackupInterval))
 	checkDuration("archive.backup_retention", time.Duration(a.BackupRetention))
 	bucket, _, isS3 := a.GetBucket()

@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/keyindex"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -64,6 +65,8 @@ type Options struct {
 	PrivateCodec chain.Codec
 	// Archives holds the archive of each chain, by ChainID, or nil.
 	Archives [chainCount]chain.Archive
+	// Cold configures the archived part of the state.
+	Cold cold.Options
 	// SharedPrefix, unless nil, supplies the shared entries before the snapshot that the company started from.
 	SharedPrefix chain.Prefix
 	// RecentBytes, unless zero, is how much of each chain a copy takes if the archive has the rest.
@@ -135,6 +138,8 @@ type Storage struct {
 	Shared  *chain.Chain
 	// RecordIndex indexes Private.
 	RecordIndex *keyindex.Index
+	// Cold has the rows of State and RecordIndex that the node may have purged.
+	Cold *cold.Store
 
 	lanes       [chainCount]Lane
 	tree        *lsm.Tree
@@ -178,14 +183,14 @@ func openDirectory(paths layout, name string, options Options) (*Storage, error)
 		return nil, err
 	}
 	s := &Storage{State: stores[PrivateChain], tree: stores[PrivateChain].GetTree(), layout: paths}
-	s.privateSalt = options.GetSalt(PrivateChain)
+	s.privateSalt, s.Cold = options.GetSalt(PrivateChain), cold.NewStore(options.Cold)
 	if err := s.openChains(name, options); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	for _, id := range ChainIDs {
 		s.lanes[id] = Lane{State: stores[id], Chain: s.GetChain(id)}
 	}
-	s.RecordIndex = keyindex.New(s.tree, s.Private)
+	s.RecordIndex = keyindex.New(s.tree, s.Private, s.Cold)
 	s.lanes[PrivateChain].RecordIndex = s.RecordIndex
 	return s, nil
 }
@@ -263,6 +268,7 @@ func (s *Storage) Err() error {
 
 // Close releases all files and discards what no committed flush includes.
 func (s *Storage) Close() error {
+	s.Cold.Close()
 	err := s.State.Close()
 	for _, id := range ChainIDs {
 		if opened := s.GetChain(id); opened != nil {

@@ -27,16 +27,8 @@ var (
 // growingFigures are the known issues. Remove a figure here when it is fixed. Never add one for new code.
 var growingFigures = []string{
 	"row bytes g", // the recipient's own index of automatic disclosures
-	"row bytes p records",
-	"row bytes n", // undated ids of shared requests
-	"row bytes f", // final refusals
 	"file bytes ledger/current/private/catalog",
 	"file bytes ledger/current/shared/catalog",
-}
-
-// growingLargeFigures are the known issues that the small scale does not reach.
-var growingLargeFigures = []string{
-	"row bytes h", // the index of record histories
 }
 
 const (
@@ -130,7 +122,7 @@ func (c *agingConsortium) takeSample(company *cluster.Company) (sample growth.Sa
 func TestNodeCostDoesNotGrowInAYear(t *testing.T) {
 	selected, growing := smallScale, growingFigures
 	if *growth.IsLarge {
-		selected, growing = largeScale, slices.Concat(growingFigures, growingLargeFigures)
+		selected = largeScale
 	}
 	c := startAgingConsortium(t, selected)
 	// Each kind of member has a role here. Only the voter sends every kind of write, so only it shows each known issue.

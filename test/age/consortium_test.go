@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -82,10 +84,12 @@ func (c *agingConsortium) scaleConfig(node *config.Node) {
 	settings := &node.Archive
 	settings.LocalSize = divide(c, settings.GetLocalSize(), 128<<10)
 	settings.CacheSize = divide(c, settings.GetCacheSize(), 512<<10)
+	settings.FilterCacheSize = divide(c, settings.GetFilterCacheSize(), 32<<10)
+	settings.ExportInterval = config.Duration(divide(c, settings.GetExportInterval(), time.Second))
 	settings.BaseBackupInterval = config.Duration(divide(c, settings.GetBaseBackupInterval(), 2*time.Second))
 	settings.BackupRetention = config.Duration(divide(c, settings.GetBackupRetention(), 4*time.Second))
 
-	c.scaledLimits = map[string]int64{}
+	c.scaledLimits = map[string]int64{"file bytes archive-cache/cold/N-N.table": 2 * int64(settings.FilterCacheSize)}
 	for _, id := range storage.ChainIDs {
 		c.scaledLimits[fmt.Sprintf("file bytes ledger/current/%s/N.segment", id)] =
 			int64(settings.LocalSize + 2*node.Storage.SegmentSize)
@@ -215,6 +219,7 @@ func (c *agingConsortium) settle(companies []*cluster.Company) {
 		require.NoError(c.t, err)
 	}
 	c.expireRequestIDs(companies)
+	c.waitUntilRowsArePurged(companies)
 	c.waitUntil(func() string {
 		sizes := snapshottest.ListSizes(c.t, getSnapshotDirectory(c.Companies[0].Nodes[0]))
 		if len(sizes) == 0 || slices.Min(sizes) < c.lastRareIndex {
@@ -256,6 +261,24 @@ func (c *agingConsortium) expireRequestIDs(companies []*cluster.Company) {
 		}
 		return ""
 	})
+}
+
+var purgedEntriesPattern = regexp.MustCompile(`(?m)^nerova_purged_index_entries\S* (\S+)$`)
+
+// waitUntilRowsArePurged returns once the rows so far are only in the archive. The number of those that await an export
+// depends on the machine's speed.
+func (c *agingConsortium) waitUntilRowsArePurged(companies []*cluster.Company) {
+	for _, company := range companies {
+		index := clustertest.ParsePosition(c.t, c.commitUndated(company, client.Put("tick", nil))).Index
+		c.waitUntil(func() string {
+			metrics := clustertest.RequestHTTP(c.t, company.Nodes[0], company.Profile.Token, "/metrics", "").Body
+			size, err := strconv.ParseFloat(purgedEntriesPattern.FindStringSubmatch(metrics)[1], 64)
+			if require.NoError(c.t, err); uint64(size) > index {
+				return ""
+			}
+			return fmt.Sprintf("%s has purged the rows of %.0f entries, expected over %d", company.Name, size, index)
+		})
+	}
 }
 
 // endEpoch makes the voters write a join snapshot. The other cause of one is a count of entries that the rules fix.

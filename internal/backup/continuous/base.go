@@ -56,6 +56,20 @@ func (r *Repository) HasBaseBackup(ctx context.Context) (bool, error) {
 	return len(bases.objects) > 0, err
 }
 
+// FindOldestBaseTime returns the store's time of the first upload among the base backups, or the zero time if there are
+// none.
+func (r *Repository) FindOldestBaseTime(ctx context.Context) (oldest time.Time, _ error) {
+	ctx, cancel := archive.WithStallTimeout(ctx, requestTimeout)
+	defer cancel()
+	bases, err := r.listBases(ctx)
+	for index, base := range bases.objects {
+		if index == 0 || base.storeTime.Before(oldest) {
+			oldest = base.storeTime
+		}
+	}
+	return oldest, err
+}
+
 // baseManifest is the contents of a base backup's object. The sealed segments are in the chains' archives.
 type baseManifest struct {
 	inventory      *storage.Inventory

@@ -32,21 +32,33 @@ type Repairer struct {
 	// can copy the ledger until that segment is sealed. Set it before Run.
 	SealSegment func(number uint64)
 
-	wakeup  chan struct{}
-	mutex   sync.Mutex
-	damaged map[segmentID]error
+	wakeup, objectWakeup chan struct{}
+	mutex                sync.Mutex
+	damaged              map[damagedPart]error
 	// failureCounts has the failed repairs of each damaged, sealed segment. Only Run uses it.
 	failureCounts map[segmentID]int
 }
 
+// damagedPart is a segment, or else an object of the cold tier.
+type damagedPart struct {
+	segment    segmentID
+	objectName string
+}
+
 // NewRepairer returns a Repairer with an empty queue.
 func NewRepairer() *Repairer {
-	return &Repairer{wakeup: make(chan struct{}, 1), damaged: map[segmentID]error{}, failureCounts: map[segmentID]int{}}
+	return &Repairer{
+		wakeup: make(chan struct{}, 1), objectWakeup: make(chan struct{}, 1),
+		damaged: map[damagedPart]error{}, failureCounts: map[segmentID]int{},
+	}
 }
 
 // ReportDamage queues a segment. It is a storage.Options.OnSegmentDamage.
 func (r *Repairer) ReportDamage(chainID storage.ChainID, number uint64, cause error) {
-	id := segmentID{chainID, number}
+	r.queueDamage(damagedPart{segment: segmentID{chainID, number}}, cause, r.wakeup)
+}
+
+func (r *Repairer) queueDamage(id damagedPart, cause error, wakeup chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if _, isQueued := r.damaged[id]; isQueued || len(r.damaged) >= maxDamagedCount {
@@ -54,12 +66,24 @@ func (r *Repairer) ReportDamage(chainID storage.ChainID, number uint64, cause er
 	}
 	r.damaged[id] = cause
 	select {
-	case r.wakeup <- struct{}{}:
+	case wakeup <- struct{}{}:
 	default:
 	}
 }
 
-// GetDamagedCount returns the number of segments that await repair.
+func (r *Repairer) listDamage() map[damagedPart]error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.damaged)
+}
+
+func (r *Repairer) removeDamage(id damagedPart) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.damaged, id)
+}
+
+// GetDamagedCount returns the number of segments and objects that await repair.
 func (r *Repairer) GetDamagedCount() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -88,10 +112,11 @@ func (r *Repairer) Run(ctx context.Context, node Source, client *Client, listSou
 }
 
 func (r *Repairer) repairSegments(ctx context.Context, node Source, client *Client, listSources func() []string) {
-	r.mutex.Lock()
-	damaged := maps.Clone(r.damaged)
-	r.mutex.Unlock()
-	for id, cause := range damaged {
+	for part, cause := range r.listDamage() {
+		if part.objectName != "" {
+			continue
+		}
+		id := part.segment
 		err := node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
 			return r.repairOrReduceDamage(ctx, opened, client, id, listSources())
 		})
@@ -107,9 +132,7 @@ func (r *Repairer) repairSegments(ctx context.Context, node Source, client *Clie
 			continue
 		}
 		delete(r.failureCounts, id)
-		r.mutex.Lock()
-		delete(r.damaged, id)
-		r.mutex.Unlock()
+		r.removeDamage(part)
 	}
 }
 

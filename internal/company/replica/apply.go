@@ -100,6 +100,7 @@ func (r *Replica) applyEntry(index uint64, data []byte, prepared *PreparedEntry)
 		if err := r.applyRecord(&entry.parsed[position]); err != nil {
 			return err
 		}
+		r.requests.rows.attached = nil
 	}
 	r.finishLinkedRequests()
 	r.attachBatches()
@@ -149,13 +150,14 @@ func (r *Replica) applyRecord(next *record) error {
 	case recordPrivate, recordResolved:
 		r.applyPrivateRequest(next)
 	case recordShared:
-		if r.admitRequest(&next.request) {
+		if r.attachColdRows(&next.request, nil) && r.admitRequest(&next.request) {
 			r.queueSharedRequest(&next.request)
 		}
 	case recordLinked:
-		if r.admitRequest(&next.request) {
+		if r.attachColdRows(&next.request, next.linked.body) && r.admitRequest(&next.request) {
 			r.queueSharedRequest(&next.request)
 			r.outbox.addLinkedWrites(next.request.Key, next.linked)
+			r.requests.rows.holdAttachedRows(next.request.Key)
 		}
 	case recordAgent:
 		r.output.AgentBytes += len(next.data)
@@ -170,6 +172,8 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applySkipRecord(next.data)
 	case recordSeal:
 		return r.applySealRecord(next.data)
+	case recordColdHead:
+		return r.applyColdHeadRecord(next.data)
 	case recordRefusal:
 		return r.applyRefusalRecord(next.data)
 	case recordDiscard:
@@ -202,7 +206,7 @@ func (r *Replica) applyPrivateRequest(next *record) {
 	request := &next.request
 	// Shared rows of another slot may have changed. The id stays unknown, so the node sends the request again.
 	isOutdated := next.kind == recordResolved && next.readSlot != r.marked.Checkpoint.Slot
-	isAdmitted := r.admitRequest(request)
+	isAdmitted := r.attachColdRows(request, nil) && r.admitRequest(request)
 	if isAdmitted && next.readSlot == oversizedReadSlot && r.options.IsAwaited(request.Key) {
 		state := RequestState{Phase: PhaseOversized, Scope: request.Scope, Digest: request.Digest}
 		r.output.Requests = append(r.output.Requests, RequestEvent{Key: request.Key, RequestState: state})

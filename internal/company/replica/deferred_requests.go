@@ -89,13 +89,15 @@ func (d *deferredRequests) listRequests(afterNumber uint64) []*DeferredRequest {
 
 func (r *Replica) applyDeferredRecord(data []byte) error {
 	request, err := decodeDeferredRequest(data)
-	if err != nil || r.deferred.byKey[request.Key] != nil || r.findFinalRefusal(request.Key, request.Digest).Phase != 0 {
+	if err != nil || r.deferred.byKey[request.Key] != nil || !r.requests.rows.attachRows(&request.Request, nil) ||
+		r.findFinalRefusal(request.Key, request.Digest).Phase != 0 {
 		return err
 	}
 	if _, isAdmitted := r.requests.admit(&request.Request); isAdmitted {
 		r.deferred.lastNumber++
 		request.Number = r.deferred.lastNumber
 		r.deferred.addRequest(request)
+		r.requests.rows.holdAttachedRows(request.Key)
 	}
 	return nil
 }
@@ -152,7 +154,8 @@ func readDeferredRequests(reader *codec.Reader) deferredRequests {
 	return deferred
 }
 
-// FindRequestOrDeferral is FindRequest, but also finds a request in PhaseDeferred, and the refusal that has ended one.
+// FindRequestOrDeferral is FindRequest, but also finds a request in the cold tier, one in PhaseDeferred, and the
+// refusal that has ended one.
 func (q *Query) FindRequestOrDeferral(key RequestKey) (request RequestState, found bool) {
 	var deferred *DeferredRequest
 	if q.lockLane(contract.Private) {
@@ -162,10 +165,11 @@ func (q *Query) FindRequestOrDeferral(key RequestKey) (request RequestState, fou
 	if deferred != nil {
 		return deferred.getState(), true
 	}
-	if request, found = q.FindRequest(key); found {
+	rows := rowReader{q, contract.Private}
+	if request, found = findRequest(rows, key, nil, q.getPublication().hasVersion1Requests); found {
 		return request, true
 	}
-	return findUsedUpID(rowReader{q, contract.Private}, key)
+	return findUsedUpID(rows, key)
 }
 
 // ListDeferredRequests returns the deferred requests with a Number above afterNumber, in the order of the log.

@@ -115,15 +115,17 @@ func (r *Replica) BeginFlush() (commit func() error) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	r.blocks.spoolBlocks(r.writer.State, max(r.shared.flushedSlot, r.getSkippedSlot()))
+	r.releaseHeldRows()
 	var files sharedlane.ParticipantFiles
 	metadata := r.encodeMetadata(&files)
 	flushes = append(flushes, r.writer.BeginFlush(metadata, files.ListAttachments(r.writer.State)...))
 	r.unflushed = unflushedLog{}
-	index := r.appliedIndex
+	index, archived, head := r.appliedIndex, r.storage.Cold, r.storage.Cold.GetHead()
 	return func() error {
 		if err := storage.CommitFlushes(flushes...); err != nil {
 			return err
 		}
+		archived.SetDurableHead(head)
 		r.durableIndex.Store(index)
 		return nil
 	}

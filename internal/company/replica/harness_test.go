@@ -22,6 +22,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -59,7 +60,8 @@ type harness struct {
 	// entryReadCount counts the earlier entries that Apply has read.
 	entryReadCount int
 	// injector, unless nil, sees the file operations from the next open on.
-	injector errorfs.Injector
+	injector    errorfs.Injector
+	coldOptions cold.Options
 }
 
 func newHarness(t *testing.T, customContracts ...contract.Contract) *harness {
@@ -104,7 +106,7 @@ func (h *harness) open() error {
 			if h.injector != nil {
 				fs = errorfs.Wrap(fs, h.injector)
 			}
-			return storage.Open(fs, "ledger", storage.Options{Secret: secret, State: stateOptions})
+			return storage.Open(fs, "ledger", storage.Options{Secret: secret, State: stateOptions, Cold: h.coldOptions})
 		},
 	})
 	if err == nil {

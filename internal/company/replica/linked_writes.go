@@ -90,7 +90,7 @@ func (r *Replica) finishLinkedRequests() {
 			entry.LinkedIndex = event.FirstIndex
 			event.FirstLinkedIndex = r.writer.Chain.GetSize()
 			r.writer.Executor.SetSharedReads(noSharedReads)
-			r.executeLinkedWrites(event.Key, writes, entry)
+			r.requests.rows.useHeldRows(event.Key, func() { r.executeLinkedWrites(event.Key, writes, entry) })
 		}
 		r.restoredWrites.removeRequest(event.Key)
 		r.storeRequest(event, r.options.IsAwaited(event.Key))

@@ -27,7 +27,11 @@ func (r *Replica) restoreListedIDs(ctx context.Context, firstLateTime int64, fet
 			} else if event.LinkedCount > 0 {
 				event.Phase = PhaseExpired // The list does not say whether its linked writes have run.
 			}
-			if _, isKnown := r.requests.find(event.Key); !isKnown {
+			if _, isKnown := r.requests.find(event.Key); isKnown {
+				continue
+			}
+			// If the archive cannot be read, the row from the list is the safe choice.
+			if isCold, _ := r.requests.rows.hasColdRow(ctx, appendRowKey(nil, event.Key)); !isCold {
 				r.requests.store(event.Key, event.RequestState)
 			}
 		}

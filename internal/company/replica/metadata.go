@@ -19,7 +19,7 @@ import (
 // ruleVersion4 on, and version 5 the lineageState, the Restore and the restoredWrites from ruleVersion5 on.
 // Version 6 appends the Skip, and is used only after one. Version 7 is used from ruleVersion6 on. It puts a bool before
 // the Skip, which is optional, and appends the count of the refusal rows, the refusals in the outbox and the
-// requestJournal. Version 8 appends the senders of the outbox, from ruleVersion7 on.
+// requestJournal. Version 8 appends the senders of the outbox and the coldState, from ruleVersion7 on.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
@@ -58,6 +58,7 @@ type metadata struct {
 	deferred         deferredRequests
 	refusals         refusalTable
 	refusalRowCount  uint64
+	cold             coldState
 	withheldSenders  withheldSenders
 	restore          Restore
 	restoredWrites   restoredWrites
@@ -151,7 +152,7 @@ func (r *Replica) encodeMetadata(files *sharedlane.ParticipantFiles) []byte {
 	}
 	if r.rules.Version >= ruleVersion7 {
 		buffer[0] = metadataVersion8
-		buffer = r.outbox.appendSenders(buffer)
+		buffer = appendColdState(r.outbox.appendSenders(buffer), &r.cold)
 	}
 	return buffer
 }
@@ -192,6 +193,7 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	}
 	if version >= metadataVersion8 {
 		stored.outbox.readSenders(reader)
+		stored.cold = readColdState(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

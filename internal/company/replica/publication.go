@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 )
 
 // publication is what queries know of the replica without a lock. It is immutable.
@@ -17,6 +18,8 @@ type publication struct {
 	executedTime        int64
 	executedConfig      *consortium.Config
 	hasVersion1Requests bool
+	coldHead            *cold.Head
+	canStartColdTier    bool
 	// sharedLaneRun ends when the shared lane pauses or resumes, or the replica fails. sharedLaneChange also
 	// ends when another slot is executed, verified or marked.
 	sharedLaneRun, sharedLaneChange signal
@@ -61,6 +64,7 @@ func (r *Replica) publishProgress() Progress {
 		},
 		executedTime: s.position.Time, executedConfig: s.position.Config,
 		hasVersion1Requests: r.requests.hasVersion1Rows(),
+		coldHead:            r.storage.Cold.GetHead(), canStartColdTier: r.canStartColdTier(),
 	}
 	r.publish(next)
 	return next.Progress
@@ -69,7 +73,7 @@ func (r *Replica) publishProgress() Progress {
 // fail makes the replica refuse all use with err, until Reload.
 func (r *Replica) fail(err error) {
 	r.err = err
-	next := &publication{err: err}
+	next := &publication{err: err, coldHead: &cold.Head{}}
 	if previous := r.published.Load(); previous != nil {
 		next.Progress = previous.Progress
 	}

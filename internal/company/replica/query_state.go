@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -33,8 +32,8 @@ func getKeyScope(key []byte) contract.Scope {
 	return contract.Shared
 }
 
-// getRow reads the disk without a lock, so a lane never waits for it.
-func (q *Query) getRow(scope contract.Scope, key []byte) (value []byte, found bool) {
+// getLocalRow reads the disk without a lock, so a lane never waits for it.
+func (q *Query) getLocalRow(scope contract.Scope, key []byte) (value []byte, found bool) {
 	if q.view != nil {
 		return q.view.getRow(q, scope, key)
 	}
@@ -65,9 +64,10 @@ type rowReader struct {
 
 func (r rowReader) Get(key []byte) ([]byte, bool) { return r.query.getRow(r.scope, key) }
 
-// FindRequest returns what the replica remembers of a request id.
+// FindRequest returns what the replica remembers of a request id. It never waits for the archive, and so may
+// miss an id in the cold tier.
 func (q *Query) FindRequest(key RequestKey) (request RequestState, found bool) {
-	return findRequest(rowReader{q, contract.Private}, key, nil, q.getPublication().hasVersion1Requests)
+	return findRequest(localRowReader{q}, key, nil, q.getPublication().hasVersion1Requests)
 }
 
 // GetState returns the state of the contract called name.
@@ -129,18 +129,17 @@ func (q *Query) scanRows(start, end []byte, visit func(key, value []byte) bool) 
 	if view == nil {
 		view = &View{}
 		defer view.Close()
-		if published := q.addLaneToView(view, scope); scope == contract.Shared {
-			q.waitForMarker(published.Executed.Slot)
+		if view.published = q.addLaneToView(view, scope); scope == contract.Shared {
+			q.waitForMarker(view.published.Executed.Slot)
 		}
 	}
 	rows := view.getLaneView(q, scope)
 	if q.err != nil {
 		return q.err
 	}
-	iterator := rows.NewIterator(start, end)
-	for iterator.Next() && q.ctx.Err() == nil && visit(iterator.Key(), iterator.Value()) {
-	}
-	return cmp.Or(iterator.Close(), q.ctx.Err())
+	q.unlockLane()
+	local := rows.NewIterator(start, end)
+	return visitTieredRows(q.ctx, q.replica.storage.Cold, view.published.coldHead, local, start, end, visit)
 }
 
 // RecaptureTable calls sharedlane.Lane.RecaptureTable.

@@ -71,7 +71,7 @@ func (b *rebuilder) run(ctx context.Context, options Options) error {
 		return err
 	}
 	b.flushed.startRequestCounts(b.Private.GetSize())
-	b.flushed.requests.attachStore(b.State)
+	b.flushed.requests.attachStore(newTieredRows(b.Storage, &b.flushed.cold))
 	b.selectSources(ctx)
 	if slices.Contains(b.Lost.Attachments[:], true) { // They hold the container table and the participant tables.
 		b.Lost.Keyspaces = append(b.Lost.Keyspaces, execution.SharedKeyPrefix)

@@ -3,9 +3,11 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/disclosureindex"
 	"github.com/nerova-freight/ledger/internal/company/lane"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
@@ -57,9 +59,18 @@ func (b *rebuilder) startReplay() (*chainReplay, error) {
 }
 
 // replayChains rebuilds the shared state even if only the private one is lost, because private transactions read it.
+// With a cold tier, only those of custom contracts are executed.
 func (b *rebuilder) replayChains(ctx context.Context) error {
+	mustExecutePrivate := b.isLost(execution.PrivateKeyPrefix)
+	if mustExecutePrivate && b.flushed.cold.head.IsEnabled() {
+		mustExecutePrivate = len(b.flushed.rules.Contracts) > 0
+		err := b.rewriteRecentRecords(ctx)
+		if err != nil || !mustExecutePrivate && !slices.ContainsFunc(sharedKeyspaces, b.isLost) {
+			return err
+		}
+	}
 	replay, err := b.startReplay()
-	if err == nil && b.isLost(execution.PrivateKeyPrefix) {
+	if err == nil && mustExecutePrivate {
 		err = replay.replayPrivateChain(ctx)
 	}
 	if err != nil {
@@ -161,6 +172,9 @@ func (r *chainReplay) replayPrivateEntry(ctx context.Context, index uint64, data
 		r.private.Executor.SetLineages(r.lineages)
 	case entry.Kind == ledger.KindWeave:
 		return r.replayWeave(ctx, r.flushed.rewinds.GetKeptSize(index, entry.SharedSize))
+	case r.flushed.cold.head.IsEnabled() && records.IsWrite(&entry):
+	case r.flushed.cold.head.IsEnabled() && entry.Kind == ledger.KindAbandonedState:
+		return r.abandoned.LoadCheckpointRows(stateWithoutRecords{r.State}, index, &entry)
 	case entry.Kind == ledger.KindAbandonedState:
 		return r.abandoned.LoadCheckpointRows(r.State, index, &entry)
 	case entry.Kind == ledger.KindActivation:

@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
@@ -115,6 +116,9 @@ func (b *rebuilder) copyRequests(ctx context.Context, source rowSource, keyspace
 		source.Manifest.Marks[storage.PrivateChain].GetSize(), source.flushed.marked.Checkpoint.Size,
 	}
 	gaps := append(collector.gaps, unapplied)
+	if keyspace == tableUndatedRequests && b.mayHavePurgedMore(source, cold.RequestIDs) {
+		gaps = append(gaps, unboundedGap)
+	}
 
 	own, other := &b.flushed.requests.clock, &source.flushed.requests.clock
 	hasForgottenMore := other.forgottenUndatedEnd > own.forgottenUndatedEnd

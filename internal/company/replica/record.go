@@ -14,7 +14,8 @@ import (
 
 // A record is a kind byte and:
 //
-//	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, credential, transaction list
+//	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, credential, ColdRows,
+//	                             transaction list
 //	recordAgent:                 the length and the encoding of an agentlog.Record
 //	recordMarker:                the length and the encoding of a list of sharedlane.Summary
 //	recordResolved:              a slot, the execution.SharedReads at its end, and the fields of a recordPrivate
@@ -24,9 +25,10 @@ import (
 //	recordDeferred:              the length and the encoding of the fields of a recordShared, and of HasLinkedWrites
 //	recordDiscard:               the length and the encoding of the key and the digest of a DeferredRequest
 //	recordApproval:              the length and the encoding of Restore.ApprovalEpoch
-//	recordRefusal:               the length and the encoding of a Refusal
+//	recordRefusal:               the length and the encoding of a Refusal, and of any ColdRows
 //	recordSkip:                  the length and the encoding of a Skip and of a list of epoch certificates
 //	recordSeal:                  the length and the encoding of the number of a private segment; from ruleVersion6 on
+//	recordColdHead:              the length and the encoding of a cold.Head; from ruleVersion7 on
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -45,10 +47,14 @@ const (
 	recordRefusal
 	recordSkip
 	recordSeal
+	recordColdHead
 )
 
-// credentialFlag is added to the transaction count of a request that has a credential.
-const credentialFlag = 2 * ledger.MaxBatchTransactionCount
+// These are added to the transaction count of a request that has a credential, or ColdRows.
+const (
+	credentialFlag = 2 * ledger.MaxBatchTransactionCount
+	coldRowsFlag   = 2 * credentialFlag
+)
 
 // noSharedReads is never modified.
 var noSharedReads = execution.SharedReads{}
@@ -79,7 +85,7 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
 	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval, recordRefusal,
-		recordSkip, recordSeal:
+		recordSkip, recordSeal, recordColdHead:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)
@@ -138,6 +144,8 @@ type Request struct {
 	Count        int
 	// Credential is the name of the client's credential, or empty.
 	Credential string
+	// ColdRows may be nil.
+	ColdRows *ColdRows
 	// Body is a transaction list.
 	Body []byte
 }
@@ -163,10 +171,17 @@ func (r Request) Encode(transactions []ledger.Transaction) ([]byte, RequestDiges
 	record := codec.AppendString(append(make([]byte, 0, capacity), kind), string(r.Key))
 	digestStart := len(record)
 	record = codec.AppendUint(append(record, make([]byte, len(RequestDigest{}))...), r.ExpiryBucket)
+	flaggedCount := len(transactions)
+	if r.ColdRows != nil {
+		flaggedCount += coldRowsFlag
+	}
 	if r.Credential == "" {
-		record = codec.AppendCount(record, len(transactions))
+		record = codec.AppendCount(record, flaggedCount)
 	} else {
-		record = codec.AppendString(codec.AppendCount(record, credentialFlag+len(transactions)), r.Credential)
+		record = codec.AppendString(codec.AppendCount(record, credentialFlag+flaggedCount), r.Credential)
+	}
+	if r.ColdRows != nil {
+		record = appendColdRows(record, r.ColdRows)
 	}
 	bodyStart := len(record)
 	for _, transaction := range transactions {
@@ -195,10 +210,14 @@ func IsSharedRecord(record []byte) bool {
 func readRequest(reader, bodies *codec.Reader, scope contract.Scope) Request {
 	request := Request{Scope: scope, Key: RequestKey(reader.ReadString())}
 	reader.ReadInto(request.Digest[:])
-	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(2*credentialFlag)
-	if request.Count >= credentialFlag {
+	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(2*coldRowsFlag-1)
+	hasColdRows := request.Count >= coldRowsFlag
+	if request.Count %= coldRowsFlag; request.Count >= credentialFlag {
 		request.Count -= credentialFlag
 		request.Credential = reader.ReadString()
+	}
+	if hasColdRows {
+		request.ColdRows = readColdRows(reader)
 	}
 	if request.Count > ledger.MaxBatchTransactionCount {
 		reader.Fail("request has %d transactions, limit %d", request.Count, ledger.MaxBatchTransactionCount)

@@ -84,7 +84,7 @@ func newLostRefusal(key RequestKey, digest RequestDigest) *Refusal {
 func (r *Replica) settleRefusal(event *RequestEvent) {
 	if refusal := r.outbox.refusals[string(event.Key)]; refusal != nil {
 		delete(r.outbox.refusals, string(event.Key))
-		r.storeRefusalRow(refusal)
+		r.requests.rows.useHeldRows(event.Key, func() { r.storeRefusalRow(refusal) })
 		event.Phase, event.Refusal = PhaseRefused, refusal
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
@@ -22,6 +23,11 @@ func makeRefusalRowKey(key RequestKey) []byte {
 // makeUsedUpIDRowKey returns the key of a second row of a deferred request's refusal that can have no shared entry.
 // Like such an entry, that row refuses other contents under the id.
 func makeUsedUpIDRowKey(key RequestKey) []byte { return append(makeRefusalRowKey(key), 0) }
+
+// listRefusalRowKeys returns the store keys that the refusals of key and digest can have, the first one's first.
+func listRefusalRowKeys(key RequestKey, digest RequestDigest) [][]byte {
+	return [][]byte{makeRefusalRowKey(key), append(makeRefusalRowKey(key), digest[:]...), makeUsedUpIDRowKey(key)}
+}
 
 func findUsedUpID(rows contract.Reader, key RequestKey) (state RequestState, isUsedUp bool) {
 	refusal := readRefusalRow(rows, makeUsedUpIDRowKey(key))
@@ -57,7 +63,12 @@ func (r *Replica) storeRefusalRow(refusal *Refusal) {
 	if len(r.refusals.byKey[refusal.Key]) > 0 {
 		r.refusals.dropRefusals(func(listed *Refusal) bool { return listed.Key == refusal.Key })
 	}
-	if stored, rowKey := findRefusalRow(r.writer.State, refusal.Key, refusal.Digest); stored == nil {
+	stored, rowKey := findRefusalRow(r.requests.rows, refusal.Key, refusal.Digest)
+	if refusal.Reason == lostRefusalReason && r.cold.getPurgeLimit(cold.Refusals) > 0 {
+		// No node has attached the first refusal of the id, which must stay. The row of the id reports this one.
+		rowKey = listRefusalRowKeys(refusal.Key, refusal.Digest)[1]
+	}
+	if stored == nil {
 		r.putRefusalRow(rowKey, refusal)
 	}
 }
@@ -85,18 +96,19 @@ func (r *Replica) moveFinalRefusalsToRows() {
 
 // salvageRefusals copies the refusal rows that the flush had from all sources.
 func (b *rebuilder) salvageRefusals(ctx context.Context) error {
-	expectedCount, copied, copiedCount := b.flushed.refusalRowCount, indexSet{}, uint64(0)
+	firstNumber := b.flushed.cold.getPurgeLimit(cold.Refusals)
+	expectedCount, copied, copiedCount := b.flushed.refusalRowCount, indexSet{}, firstNumber
 	// A restore that has accepted the loss of rows leaves unused numbers, so a source without gaps is a proof too.
 	hasCompleteSource := false
 	for _, source := range b.sources {
-		isComplete := source.flushed.refusalRowCount >= expectedCount
+		isComplete := source.flushed.refusalRowCount >= expectedCount && !b.mayHavePurgedMore(source, cold.Refusals)
 		err := source.VisitKeyspace(ctx, tableRefusals, func(fragment lsm.Fragment) error {
 			if fragment.Kind != lsm.FragmentRow {
 				isComplete = isComplete && fragment.Kind != lsm.FragmentGap
 				return ctx.Err()
 			}
-			number := codec.NewReader(fragment.Value).ReadUint()
-			if number >= expectedCount || copied.contains(number) {
+			number := getRefusalNumber(fragment.Key, fragment.Value)
+			if number < firstNumber || number >= expectedCount || copied.contains(number) {
 				return ctx.Err()
 			}
 			copied.addRange(number, 1, 0, expectedCount)

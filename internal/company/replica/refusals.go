@@ -35,9 +35,16 @@ type refusalTable struct {
 }
 
 // EncodeRecord returns a record that stores the refusal unless the id is in use, and discards its DeferredRequest.
-func (r Refusal) EncodeRecord() []byte {
+func (r Refusal) EncodeRecord() []byte { return r.EncodeRecordWith(nil) }
+
+// EncodeRecordWith is EncodeRecord with rows attached, unless they are nil.
+func (r Refusal) EncodeRecordWith(rows *ColdRows) []byte {
 	r.Reason = strings.ToValidUTF8(r.Reason[:min(len(r.Reason), maxReasonBytes)], "")
-	return codec.AppendBytes([]byte{recordRefusal}, appendRefusal(nil, &r))
+	data := appendRefusal(nil, &r)
+	if rows != nil {
+		data = appendColdRows(data, rows)
+	}
+	return codec.AppendBytes([]byte{recordRefusal}, data)
 }
 
 func appendRefusal(buffer []byte, refusal *Refusal) []byte {
@@ -81,11 +88,11 @@ func (t *refusalTable) dropRefusals(isDropped func(*Refusal) bool) {
 
 // findFinalRefusal returns the state of a request that must not run, or the zero state.
 func (r *Replica) findFinalRefusal(key RequestKey, digest RequestDigest) RequestState {
-	if r.refusalRowCount > 0 && readRefusalRow(r.writer.State, makeRefusalRowKey(key)) != nil {
-		if refusal, _ := findRefusalRow(r.writer.State, key, digest); refusal != nil {
+	if r.refusalRowCount > 0 && readRefusalRow(r.requests.rows, makeRefusalRowKey(key)) != nil {
+		if refusal, _ := findRefusalRow(r.requests.rows, key, digest); refusal != nil {
 			return RequestState{Phase: PhaseRefused, Digest: digest, Refusal: refusal}
 		}
-		if state, isUsedUp := findUsedUpID(r.writer.State, key); isUsedUp {
+		if state, isUsedUp := findUsedUpID(r.requests.rows, key); isUsedUp {
 			return state
 		}
 	}
@@ -100,12 +107,15 @@ func (r *Replica) findFinalRefusal(key RequestKey, digest RequestDigest) Request
 func (r *Replica) applyRefusalRecord(data []byte) error {
 	reader := codec.NewReader(data)
 	refusal := readRefusal(reader)
+	request := &Request{Key: refusal.Key, Digest: refusal.Digest, ExpiryBucket: math.MaxUint64}
+	if reader.Len() > 0 {
+		request.ColdRows = readColdRows(reader)
+	}
 	if err := reader.Finish(); err != nil || r.rules.Version < ruleVersion5 {
 		return err
 	}
-	request := &Request{Key: refusal.Key, Digest: refusal.Digest, ExpiryBucket: math.MaxUint64}
 	deferred := r.deferred.byKey[refusal.Key]
-	if !r.admitRequest(request) {
+	if !r.attachColdRows(request, nil) || !r.admitRequest(request) {
 		return nil
 	}
 	r.restoredWrites.removeRequest(refusal.Key)
@@ -116,6 +126,7 @@ func (r *Replica) applyRefusalRecord(data []byte) error {
 		r.storeRefusalRow(refusal)
 	case r.canQueueRefusalEntry():
 		r.queueRefusalEntry(refusal, cmp.Or(deferred, &DeferredRequest{}).Credential)
+		r.requests.rows.holdAttachedRows(refusal.Key)
 		return nil
 	default:
 		r.storeRefusalRow(refusal)

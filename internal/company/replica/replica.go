@@ -149,7 +149,8 @@ func (r *Replica) load() (err error) {
 
 func (r *Replica) openLanes() error {
 	private := r.storage.GetLane(storage.PrivateChain)
-	executor := execution.NewExecutor(r.options.Contracts, private.State, r.options.CheckEngine)
+	rows := newTieredRows(r.storage, &r.cold)
+	executor := execution.NewExecutor(r.options.Contracts, rows, r.options.CheckEngine)
 	executor.SetObserver(r.options.PrivateObserver)
 	executor.SetPrivateEntries(func(index uint64) (data []byte, err error) {
 		err = r.options.RetryEntryRead(func(ctx context.Context) (err error) {
@@ -160,7 +161,7 @@ func (r *Replica) openLanes() error {
 	})
 	r.writer = lane.NewWriter(contract.Private, private, executor)
 	if len(private.GetMetadata()) == 0 {
-		return r.startChains()
+		return r.startChains(rows)
 	}
 	stored, err := r.decodeMetadata(private.GetMetadata())
 	if err == nil {
@@ -172,16 +173,18 @@ func (r *Replica) openLanes() error {
 	stored.startRequestCounts(private.Chain.GetSize())
 	r.metadata = stored.metadata
 	executor.SetLineages(r.lineages)
-	r.requests.attachStore(private.State)
+	r.requests.attachStore(rows)
+	r.storage.Cold.SetHead(new(r.cold.head))
+	r.storage.Cold.SetDurableHead(new(r.cold.head))
 	if err := r.openSharedLane(stored.unmarked); err != nil {
 		return err
 	}
 	return errors.Join(r.passRulesToExecutor(), r.passConfigToExecutor())
 }
 
-func (r *Replica) startChains() error {
+func (r *Replica) startChains(rows *tieredRows) error {
 	r.metadata = metadata{agent: agentlog.NewState(), rules: Rules{Version: ruleVersion1}}
-	r.requests.attachStore(r.writer.State)
+	r.requests.attachStore(rows)
 	if err := r.openSharedLane(nil); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ const (
 	// PhaseRefused is that of a request with a final Refusal. It has a row only if the refusal has a shared entry, which
 	// Count and FirstIndex then describe.
 	PhaseRefused
+	// PhaseOvertaken is reported but never stored. One copy of a request was not run, because its ColdRows were outdated.
+	PhaseOvertaken
 )
 
 // RequestState is what the replica remembers of a request id.
@@ -82,7 +84,7 @@ func readRequestState(reader *codec.Reader) RequestState {
 // requestTable remembers request ids. A row is its expiry bucket followed by its RequestState, and the
 // store drops whole buckets. The rows of rule version 1 stay in their own tables until they have expired.
 type requestTable struct {
-	rows *state.Store
+	rows *tieredRows
 	// usesBuckets is false under rule version 1.
 	usesBuckets bool
 	// keepsSharedIDs is set from rule version 3 on.
@@ -98,7 +100,7 @@ type requestTable struct {
 	lateIDTimes *idTimeRange
 }
 
-func (t *requestTable) attachStore(rows *state.Store) {
+func (t *requestTable) attachStore(rows *tieredRows) {
 	t.rows, t.lateIDTimes = rows, nil
 	t.dropExpiredBuckets()
 }
@@ -125,7 +127,7 @@ func (t *requestTable) advanceTime(stamp stampMilliseconds) {
 	t.stamp = stamp
 	if t.hasVersion1Rows() {
 		openBucket := t.version1.tail
-		t.version1.expireRequests(t.rows, stamp, t.keepSharedID)
+		t.version1.expireRequests(t.rows.Store, stamp, t.keepSharedID)
 		if t.journal.isStarted() && t.version1.tail > openBucket {
 			if row, found := t.rows.Get(makeExpiryKey(openBucket)); found {
 				t.journal.addRow(makeExpiryKey(openBucket), row)
@@ -231,23 +233,24 @@ func (t *requestTable) store(key RequestKey, request RequestState) {
 		t.row = appendRequestState(t.row[:0], request)
 		t.rows.Put([]byte(key), t.row)
 		if request.Phase != PhaseQueued {
-			t.version1.addKey(t.rows, key)
+			t.version1.addKey(t.rows.Store, key)
 		}
 		return
 	}
 	var bucket uint64 = state.NeverExpires
+	t.key = appendRowKey(t.key[:0], key)
 	switch idTime := key.GetTime(); {
 	case request.Phase == PhaseQueued:
 	case idTime != 0:
 		bucket = t.clock.assignDatedBucket(idTime, t.stamp.window)
 		t.counts.dated.addID(bucket, maxDatedCountBuckets)
-	case request.Scope == contract.Private:
+	case request.Scope == contract.Private && !t.rows.hasUnpurgedTombstone(t.key):
 		bucket = t.clock.assignUndatedBucket()
 		t.counts.undated.addID(bucket, maxUndatedCountBuckets)
 	default:
+		bucket = t.rows.getPermanentBucket()
 		t.counts.permanentCount++
 	}
-	t.key = appendRowKey(t.key[:0], key)
 	t.row = appendRequestState(codec.AppendUint(t.row[:0], bucket), request)
 	t.rows.Put(t.key, t.row)
 	if request.Phase != PhaseQueued {

@@ -39,6 +39,8 @@ type requestJournal struct {
 	copySecond int64
 	// pendingRows holds the key and the value of each row that the chain lacks, as byte strings.
 	pendingRows []byte
+	// mustAppendAll makes the running log entry leave no pending row. It is not stored.
+	mustAppendAll bool
 }
 
 func (j *requestJournal) isStarted() bool { return j.start.private > 0 }
@@ -77,8 +79,11 @@ func (r *Replica) copyRowsToJournal() error {
 			journal.nextKey = []byte{keyspace}
 		}
 		rows := r.writer.State.NewIterator(journal.nextKey, []byte{keyspace + 1})
-		for ; rows.Next(); rowCount++ {
-			if rowCount == rowsPerCopyStep {
+		for rows.Next() {
+			if isBelowPurgeLimit(&r.cold.head, rows.Key(), rows.Value()) {
+				continue // Other nodes may have purged it.
+			}
+			if rowCount++; rowCount > rowsPerCopyStep {
 				journal.nextKey = bytes.Clone(rows.Key())
 				return rows.Close()
 			}
@@ -99,9 +104,9 @@ func (r *Replica) copyRowsToJournal() error {
 func (r *Replica) appendJournalEntries() {
 	journal := &r.requests.journal
 	rows := journal.pendingRows
-	for len(rows) >= journalEntryBytes {
+	for len(rows) >= journalEntryBytes || len(rows) > 0 && journal.mustAppendAll {
 		reader := codec.NewReader(rows)
-		for len(rows)-reader.Len() < journalEntryBytes {
+		for len(rows)-reader.Len() < journalEntryBytes && reader.Len() > 0 {
 			reader.ReadBytes()
 			reader.ReadBytes()
 		}
@@ -110,7 +115,7 @@ func (r *Replica) appendJournalEntries() {
 		r.mixNumbers(uint64(crc32.ChecksumIEEE(entryRows))) // No outcome depends on some of these rows.
 		rows = reader.GetUnread()
 	}
-	if len(rows) < len(journal.pendingRows) {
+	if journal.mustAppendAll = false; len(rows) < len(journal.pendingRows) {
 		journal.pendingRows = append(make([]byte, 0, 2*journalEntryBytes), rows...)
 	}
 }
@@ -129,25 +134,16 @@ func (b *rebuilder) copySelectedJournalRows(
 	if !journal.isStarted() {
 		return []rowGap{unboundedGap}, nil
 	}
-	putRows := func(rows []byte) (err error) {
-		for reader := codec.NewReader(rows); reader.Len() > 0 && err == nil; {
-			key, value := reader.ReadBytes(), reader.ReadBytes()
-			if reader.Err() != nil || len(key) == 0 {
-				err = fmt.Errorf("%w: row of the request journal", codec.ErrMalformed)
-			} else if key[0] == keyspace && isSelected(key, value) {
-				err = b.putRow(key, value)
-			}
-		}
-		return err
-	}
-	gapErr, err := visitReadableEntries(ctx, b.Private, journal.start.private, func(_ uint64, data []byte) error {
-		if ledger.EntryKind(data[0]) != ledger.KindRequestRows {
+	putRow := func(key, value []byte) error {
+		if key[0] != keyspace || !isSelected(key, value) {
 			return nil
 		}
-		entry, err := ledger.DecodeEntry(data)
-		return cmp.Or(err, putRows(entry.RequestRows))
-	})
-	if err = cmp.Or(err, putRows(journal.pendingRows)); gapErr != nil {
+		return b.putRow(key, value)
+	}
+	start := max(journal.start.private, b.flushed.cold.getFirstNeededJournalIndex())
+	gapErr, err := visitReadableEntries(ctx, b.Private, start,
+		func(_ uint64, data []byte) error { return visitJournalEntry(data, putRow) })
+	if err = cmp.Or(err, visitJournalRows(journal.pendingRows, putRow)); gapErr != nil {
 		b.journalGapErr = cmp.Or(ignoreMissingEntries(b.journalGapErr), gapErr)
 		return []rowGap{unboundedGap}, err
 	}
@@ -156,6 +152,26 @@ func (b *rebuilder) copySelectedJournalRows(
 		return []rowGap{{lastKey: unboundedGap.lastKey, end: journal.start}}, err
 	}
 	return nil, err
+}
+
+// visitJournalEntry visits the rows of an encoded private entry, if it belongs to the journal.
+func visitJournalEntry(data []byte, visit func(key, value []byte) error) error {
+	if ledger.EntryKind(data[0]) != ledger.KindRequestRows {
+		return nil
+	}
+	entry, err := ledger.DecodeEntry(data)
+	return cmp.Or(err, visitJournalRows(entry.RequestRows, visit))
+}
+
+func visitJournalRows(rows []byte, visit func(key, value []byte) error) (err error) {
+	for reader := codec.NewReader(rows); reader.Len() > 0 && err == nil; {
+		key, value := reader.ReadBytes(), reader.ReadBytes()
+		if reader.Err() != nil || len(key) == 0 {
+			return fmt.Errorf("%w: row of the request journal", codec.ErrMalformed)
+		}
+		err = visit(key, value)
+	}
+	return err
 }
 
 func appendRequestJournal(buffer []byte, journal *requestJournal) []byte {

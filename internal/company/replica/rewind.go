@@ -44,7 +44,7 @@ func OpenRewound(ctx context.Context, options Options, size uint64, fetchFrontie
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.ActivateLatestRules(), r.rewindLogLane(&job.position)); err != nil {
+	if err := errors.Join(r.ActivateLatestRules(), r.rewindLogLane(ctx, &job.position)); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	r.pendingRewind = job
@@ -162,7 +162,7 @@ func (j *rewinder) finishState() {
 }
 
 // rewindLogLane drops all that the log lane knows of the slots after position, and flushes it.
-func (r *Replica) rewindLogLane(position *sharedlane.Position) error {
+func (r *Replica) rewindLogLane(ctx context.Context, position *sharedlane.Position) error {
 	end := position.Checkpoint
 	r.blocks.truncate(r.writer.State, end.Slot)
 	r.shared.unmarked, r.unmarkedCertificates = nil, nil
@@ -172,7 +172,7 @@ func (r *Replica) rewindLogLane(position *sharedlane.Position) error {
 			r.skip = nil
 		}
 		r.rewindCertificates()
-		if err := errors.Join(r.startEpoch(), r.dropSharedRequests()); err != nil {
+		if err := errors.Join(r.startEpoch(), r.dropSharedRequests(ctx)); err != nil {
 			return err
 		}
 		lastNumber := r.outbox.sequences[ledger.DataSequence].lastNumber
@@ -206,32 +206,32 @@ func (r *Replica) rewindCertificates() {
 // dropSharedRequests forgets the shared requests whose entries are after marked, so that their ids name no other entry.
 // It also drops the pending ones, which can refer to abandoned entries or be encrypted under their keys. A request
 // whose linked writes have run keeps its id, since the private chain keeps those writes.
-func (r *Replica) dropSharedRequests() (err error) {
+func (r *Replica) dropSharedRequests(ctx context.Context) (err error) {
 	size, lastNumbers := r.marked.Checkpoint.Size, r.marked.LastBatchNumbers.GetNumbers(r.options.Company)
 	r.outbox, r.withheldSenders, r.restoredWrites = newOutbox(lastNumbers), withheldSenders{}, restoredWrites{}
 	clear(r.deferred.byKey)
 	r.requests.journal = requestJournal{}
 	r.unknownBatches = slices.DeleteFunc(r.unknownBatches,
 		func(batch UnknownBatch) bool { return !lastNumbers.Contains(batch.Number) })
-	for _, keyspace := range requestKeyspaces {
-		rows := r.writer.State.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
-		for rows.Next() {
-			request := decodeRequestRow(rows.Key(), rows.Value())
-			if request.Scope != contract.Shared || request.Phase != PhaseQueued && request.FirstIndex < size {
-				continue
+	rows := r.requests.rows
+	dropRow := func(key, value []byte) bool {
+		request, bucket := decodeRequestRow(key, value), codec.NewReader(value).ReadUint()
+		switch counts := &r.requests.counts; {
+		case request.Scope != contract.Shared || request.Phase != PhaseQueued && request.FirstIndex < size:
+		case request.FirstLinkedIndex != 0:
+			if request.Count, request.FirstIndex = 0, size; key[0] == tableUndatedRequests {
+				bucket = rows.getPermanentBucket()
 			}
-			bucket := codec.NewReader(rows.Value()).ReadUint()
-			if request.FirstLinkedIndex != 0 {
-				request.Count, request.FirstIndex = 0, size
-				r.writer.State.Put(rows.Key(), appendRequestState(codec.AppendUint(nil, bucket), request))
-				continue
-			}
-			r.writer.State.Delete(rows.Key())
-			if counts := &r.requests.counts; request.Phase != PhaseQueued && !counts.start.includesRequest(request) {
-				counts.removeSharedID(keyspace, bucket)
+			rows.Put(key, appendRequestState(codec.AppendUint(nil, bucket), request))
+		default:
+			if rows.Delete(key); request.Phase != PhaseQueued && !counts.start.includesRequest(request) {
+				counts.removeSharedID(key[0], bucket)
 			}
 		}
-		err = errors.Join(err, rows.Close())
+		return true
+	}
+	for _, keyspace := range requestKeyspaces {
+		err = errors.Join(err, rows.visitAllRows(ctx, []byte{keyspace}, []byte{keyspace + 1}, dropRow))
 	}
 	r.requests.counts.start.shared = min(r.requests.counts.start.shared, size)
 	return err

@@ -37,14 +37,15 @@ func (r *Replica) appendPrivateCheckpoint() error {
 		r.appendRewindEntry(&ledger.Entry{Kind: ledger.KindAbandonedState, SharedRows: encoded})
 		rows, rowBytes = execution.SharedReads{}, 0
 	}
-	iterator := r.writer.State.NewIterator([]byte{execution.PrivateKeyPrefix}, []byte{execution.PrivateKeyPrefix + 1})
-	for iterator.Next() {
+	start, end := []byte{execution.PrivateKeyPrefix}, []byte{execution.PrivateKeyPrefix + 1}
+	err := r.requests.rows.visitAllRows(context.Background(), start, end, func(key, value []byte) bool {
 		if rowBytes >= abandonedStateTargetBytes {
 			appendRows()
 		}
-		rows[string(iterator.Key())] = append([]byte{}, iterator.Value()...)
-		rowBytes += len(iterator.Key()) + len(iterator.Value())
-	}
+		rows[string(key)] = append([]byte{}, value...)
+		rowBytes += len(key) + len(value)
+		return true
+	})
 	appendRows()
-	return iterator.Close()
+	return err
 }

@@ -29,6 +29,7 @@ func (h *harness) restoreRewound(size uint64, frontier ...chain.Hash) {
 	h.flush()
 	require.NoError(h, h.replica.Close())
 	options, storageOptions := h.getRebuildOptions(), getStorageOptions()
+	storageOptions.Cold = h.coldOptions
 	storageOptions.State.DisableBackgroundWork, options.Secret = true, storageOptions.Secret
 	options.OpenStorage = func() (*storage.Storage, error) { return storage.Open(h.fs, "ledger", storageOptions) }
 	rewound, err := replica.OpenRewound(h.Context(), options, size,

@@ -73,6 +73,12 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 		c.handleOversizedCopy(call, event)
 		return
 	}
+	if event.Phase == replica.PhaseOvertaken {
+		if !call.isLogged() && event.Digest == call.digest {
+			c.addAnswer(Answer{call: call, response: Response{IsPending: true, PendingReason: overtakenReason}})
+		}
+		return
+	}
 	// A refusal reserves its id against other contents only if it has an entry.
 	if event.Phase == replica.PhaseDeferred && event.Digest == call.digest ||
 		event.Phase == replica.PhaseRefused && event.Digest != call.digest && event.Count == 0 {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -33,9 +34,15 @@ func (s *Service) DeferRequest(request Request) error {
 			return err
 		}
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), minArchiveTimeout)
+	defer cancel()
+	coldRows, err := s.coldRows.readRequestRows(ctx, &request)
+	if err != nil {
+		return err
+	}
 	header := replica.Request{
 		Scope: contract.Shared, Key: replica.NewRequestKey(request.ID), ExpiryBucket: progress.OpenExpiryBucket,
-		Credential: request.Credential,
+		Credential: request.Credential, ColdRows: coldRows,
 	}
 	id := deferralKey{key: header.Key, digest: request.ComputeDigest()}
 	return s.sendDeferralRecord(id, header.EncodeDeferred(request.Transactions, request.HasLinkedWrites))
@@ -45,10 +52,14 @@ func (s *Service) DeferRequest(request Request) error {
 // lost.
 func (s *Service) DiscardDeferredRequest(request Request, cause error) error {
 	refusal := newRefusal(replica.NewRequestKey(request.ID), request.ComputeDigest(), cause)
-	return s.sendDeferralRecord(deferralKey{refusal.Key, refusal.Digest, true}, refusal.EncodeRecord())
+	record, err := s.coldRows.encodeRefusal(refusal)
+	if err != nil {
+		return err
+	}
+	return s.sendDeferralRecord(deferralKey{refusal.Key, refusal.Digest, true}, record)
 }
 
-// deferralKey identifies the record of a DeferRequest or a DiscardDeferredRequest.
+// deferralKey identifies the record of a DeferRequest, a DiscardDeferredRequest or a ProposeColdHead.
 type deferralKey struct {
 	key       replica.RequestKey
 	digest    replica.RequestDigest

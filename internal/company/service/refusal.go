@@ -93,9 +93,13 @@ func convertRefusal(refusal *replica.Refusal) error {
 // submitRefusal lets the log order refusal and the earlier attempts of its request. done gets whichever is first.
 func (s *Service) submitRefusal(refusal replica.Refusal, timeout time.Duration, done func(Response, error)) {
 	s.options.Scheduler.StartTask(func() {
-		call := &Call{Done: done, key: refusal.Key, scope: contract.Private, record: refusal.EncodeRecord()}
-		call.digest = refusal.Digest
-		if err := s.admitCall(call, &Request{}, timeout); err != nil {
+		record, err := s.coldRows.encodeRefusal(refusal)
+		if err == nil {
+			call := &Call{Done: done, key: refusal.Key, scope: contract.Private, record: record}
+			call.digest = refusal.Digest
+			err = s.admitCall(call, &Request{}, timeout)
+		}
+		if err != nil {
 			done(Response{}, err)
 		}
 	})

@@ -55,6 +55,9 @@ type Request struct {
 	NeedsFinalRefusal bool
 	// Group may be nil.
 	Group *RequestGroup
+
+	// coldRows may be nil.
+	coldRows *replica.ColdRows
 }
 
 // Response is the state of a request.
@@ -118,6 +121,7 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 	call.survivesRecovery, call.group = request.SurvivesRecovery, request.Group
 	header := replica.Request{
 		Scope: scope, Key: call.key, ExpiryBucket: progress.OpenExpiryBucket, Credential: request.Credential,
+		ColdRows: request.coldRows,
 	}
 	encode := header.Encode
 	if request.HasLinkedWrites {

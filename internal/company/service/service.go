@@ -77,6 +77,7 @@ type Service struct {
 
 	options  Options
 	replica  *replica.Replica
+	coldRows coldResolver
 	progress atomic.Pointer[replica.Progress]
 	// certifiedSize is the highest argument of HandleCertified.
 	certifiedSize  atomic.Uint64
@@ -111,7 +112,7 @@ func (s *Service) getTime() time.Time { return s.options.Scheduler.GetTime() }
 // Attach gives the service its replica, whose Options.IsAwaited is the
 // service's IsAwaited. It is called once, before any other use.
 func (s *Service) Attach(attached *replica.Replica) error {
-	s.replica = attached
+	s.replica, s.coldRows.replica = attached, attached
 	return s.HandleReload()
 }
 

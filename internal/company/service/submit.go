@@ -1,12 +1,14 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 )
 
 // maxInlineBytes of a request are sent on the goroutine that submits it. The timer's goroutine compresses a larger
@@ -16,8 +18,19 @@ const maxInlineBytes = 16 << 10
 // Submit starts a request. It returns a refusal, or calls done exactly once: with
 // the final response, with a pending one after timeout, or with
 // ErrRequestConflict or ErrRequestExpired. done may run on the apply goroutine,
-// so it must not block or call the service. Submit copies what it keeps.
-func (s *Service) Submit(request Request, timeout time.Duration, done func(Response, error)) error {
+// so it must not block or call the service. Submit copies what it keeps, and never waits for the archive. If the request
+// must, done can get any refusal.
+func (s *Service) Submit(request Request, timeout time.Duration, done func(Response, error)) (err error) {
+	request.coldRows, err = s.coldRows.readRequestRows(cachedOnlyContext, &request)
+	if errors.Is(err, cold.ErrNeedsArchive) {
+		return s.submitAfterArchiveRead(request, timeout, done)
+	} else if err != nil {
+		return cmp.Or(s.ValidateRequest(request), err)
+	}
+	return s.submitResolved(request, timeout, done)
+}
+
+func (s *Service) submitResolved(request Request, timeout time.Duration, done func(Response, error)) error {
 	call, err := NewCall(s.options.Contracts, s.GetProgress(), request)
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/preparation"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -45,6 +46,7 @@ var errorCodes = []struct {
 	{state.ErrDamaged, codes.Unavailable},
 	{chain.ErrPrefixUnavailable, codes.Unavailable},
 	{chain.ErrArchiveUnavailable, codes.Unavailable},
+	{cold.ErrUnavailable, codes.Unavailable},
 	{replica.ErrNotIndexed, codes.Unavailable},
 	{replica.ErrNoViewPosition, codes.Unavailable},
 	{replica.ErrClosed, codes.Unavailable},

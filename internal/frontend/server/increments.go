@@ -15,11 +15,12 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
-	// baseReadTimeout bounds each read, so that a hung archive does not delay the later requests of the same stream.
+	// baseReadTimeout bounds each read, so that a hung archive counts as one that is down.
 	baseReadTimeout = time.Second
 	// baseCopyCount is how often a base is in memory at once: by itself, in its payload and in the request's record.
 	baseCopyCount = 3
@@ -53,15 +54,43 @@ func hasIncrement(transaction ledger.Transaction) bool {
 	return transaction.Contract == records.Name && records.HasIncrement(transaction.Payload)
 }
 
+// submitWithBases submits request, after attachBases if it has an increment. It never waits for the archive, because a
+// client takes a stream that is blocked for a failed node.
+func (a *ledgerAPI) submitWithBases(
+	ctx context.Context, request service.Request, timeout time.Duration, memory *admission.Reservation,
+	done func(service.Response, error),
+) error {
+	if !slices.ContainsFunc(request.Transactions, hasIncrement) {
+		return a.preparer.Submit(request, timeout, done)
+	}
+	getCall(ctx).releaseGateSlot() // Other clients must not wait for the disk.
+	attachAndSubmit := func(ctx context.Context, request service.Request) error {
+		if err := a.attachBases(ctx, &request, timeout, memory); err != nil {
+			return err
+		}
+		return a.preparer.Submit(request, timeout, done)
+	}
+	requestBytes := memory.GetBytes()
+	if err := attachAndSubmit(cold.ForbidRequests(ctx), request); !errors.Is(err, cold.ErrNeedsArchive) {
+		return err
+	}
+	if err := memory.Resize(requestBytes); err != nil {
+		return err
+	}
+	request.Transactions = service.CloneTransactions(request.Transactions)
+	go func() {
+		if err := attachAndSubmit(context.Background(), request); err != nil {
+			a.service.AnswerRefused(request, err, timeout, done)
+		}
+	}()
+	return nil
+}
+
 // attachBases makes the increments of request carry the values of earlier puts, so that apply waits for neither the
 // archive nor a repair. It adds their size to memory.
 func (a *ledgerAPI) attachBases(
 	ctx context.Context, request *service.Request, timeout time.Duration, memory *admission.Reservation,
 ) error {
-	if !slices.ContainsFunc(request.Transactions, hasIncrement) {
-		return nil
-	}
-	getCall(ctx).releaseGateSlot() // Other clients must not wait for the archive.
 	ctx, cancel := context.WithTimeout(ctx, max(timeout, baseReadTimeout))
 	defer cancel()
 	requestBytes := memory.GetBytes()
@@ -71,20 +100,25 @@ func (a *ledgerAPI) attachBases(
 		request.Prepared, err = records.AttachBases(request.Transactions, records.BaseSource{
 			State: query.GetState(records.Name), IsEntryLocal: query.IsPrivateEntryLocal,
 			ReadEntry: func(index uint64) (ledger.Entry, error) {
+				if isLocal, _ := query.IsPrivateEntryLocal(index); !isLocal && cold.ForbidsRequests(ctx) {
+					return ledger.Entry{}, cold.ErrNeedsArchive
+				}
 				return query.ReadPrivateEntryWithin(baseReadTimeout, index)
 			},
 			ReserveBytes: func(byteCount int) error { return memory.Resize(requestBytes + baseCopyCount*byteCount) },
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, cold.ErrUnavailable) {
 			archived = listArchivedIncrements(query, request.Transactions)
 		}
 		return err
 	})
 	switch {
-	case err == nil || errors.Is(err, service.ErrOverloaded):
+	case err == nil || errors.Is(err, service.ErrOverloaded) || errors.Is(err, cold.ErrNeedsArchive):
 		return err
 	case errors.Is(err, records.ErrIncrementsRefused):
 		return fmt.Errorf("%w: %w", service.ErrInvalid, err)
+	case errors.Is(err, cold.ErrUnavailable):
+		return a.service.ListArchiveReaders(request, fmt.Errorf("%w: %w", service.ErrUnavailable, err))
 	case len(archived) > 0:
 		for _, invalid := range archived {
 			invalid.Message = fmt.Sprintf("%v: it cannot read a record to increment: %.200s", service.ErrUnavailable, err)

@@ -175,10 +175,7 @@ func (a *ledgerAPI) startSubmission(
 		err = a.checkApprovals(ctx, started.requestID, list, transactions)
 	}
 	if err == nil {
-		err = a.attachBases(ctx, &submitted, timeout, started.memory)
-	}
-	if err == nil {
-		err = a.preparer.Submit(submitted, timeout, finish)
+		err = a.submitWithBases(ctx, submitted, timeout, started.memory, finish)
 	}
 	// A lookup of the id would add to an overload, after which the client repeats the request anyway.
 	if errors.Is(err, service.ErrOverloaded) {

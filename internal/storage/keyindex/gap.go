@@ -44,10 +44,11 @@ func (x *Index) addGap(ctx context.Context, cause error) error {
 	return nil
 }
 
-// findUnfilledGap returns the last gap that starts before end and is still damaged, or zero. It indexes the later ones.
-func (x *Index) findUnfilledGap(ctx context.Context, end uint64) (gap, error) {
+// findUnfilledGap returns the last gap that overlaps [start, end) and is still damaged, or zero. It indexes the
+// later ones.
+func (x *Index) findUnfilledGap(ctx context.Context, start, end uint64) (gap, error) {
 	for index, candidate := range slices.Backward(x.gaps) {
-		if candidate.start >= end {
+		if candidate.start >= end || candidate.end <= start || end <= start {
 			continue
 		}
 		if err := x.fillGap(ctx, index); errors.Is(err, chain.ErrDamaged) {

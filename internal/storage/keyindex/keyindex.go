@@ -10,12 +10,12 @@
 package keyindex
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -25,6 +25,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 	"github.com/nerova-freight/ledger/ledger"
@@ -42,6 +43,8 @@ const (
 	defaultBatchSize = 256 << 10
 	// stepEntryCount is the number of entries, about 1 ms of work, that are indexed under the lock at once.
 	stepEntryCount = 2048
+	// backfillShare of the background budget lets the index keep up with the largest write rate.
+	backfillShare = 0.25
 )
 
 // write is the hash of a written key, with the index of its entry.
@@ -52,8 +55,9 @@ type Index struct {
 	// BatchSize can be changed before the first use.
 	BatchSize int
 
-	tree  *lsm.Tree
-	chain *chain.Chain
+	tree     *lsm.Tree
+	chain    *chain.Chain
+	archived *cold.Store
 	// requestedSize is the largest size that a caller has waited for, and size the number of indexed entries.
 	requestedSize, size atomic.Uint64
 	// lastChainSize is the size of the chain at the last ExtendBy, or at New.
@@ -71,8 +75,10 @@ type Index struct {
 }
 
 // New returns the index of source. It does no I/O.
-func New(tree *lsm.Tree, source *chain.Chain) *Index {
-	index := &Index{BatchSize: defaultBatchSize, tree: tree, chain: source, lock: semaphore.NewWeighted(1)}
+func New(tree *lsm.Tree, source *chain.Chain, archived *cold.Store) *Index {
+	index := &Index{
+		BatchSize: defaultBatchSize, tree: tree, chain: source, archived: archived, lock: semaphore.NewWeighted(1),
+	}
 	index.lastChainSize.Store(source.GetSize())
 	return index
 }
@@ -92,13 +98,24 @@ func (x *Index) GetSize() uint64 { return x.size.Load() }
 // ExtendTo indexes the first size entries. If ctx ends first, the next ExtendBy continues.
 func (x *Index) ExtendTo(ctx context.Context, size uint64) error {
 	x.requestedSize.Store(max(x.requestedSize.Load(), size))
-	for x.GetSize() < size {
+	return x.runSteps(ctx, size)
+}
+
+func (x *Index) runSteps(ctx context.Context, size uint64) error {
+	for job := x.tree.GetBudget().NewJob(); x.GetSize() < size; job.Yield(x.getMinShare()) {
 		if err := x.runStep(ctx, size); err != nil {
 			return err
 		}
-		runtime.Gosched()
 	}
 	return nil
+}
+
+// getMinShare returns the least share of the background budget. A query that waits for the index gets no pauses.
+func (x *Index) getMinShare() float64 {
+	if x.GetSize() < x.requestedSize.Load() {
+		return 1
+	}
+	return backfillShare
 }
 
 // ExtendBy indexes all that ExtendTo was asked for. Unless entryCount is 0, it also indexes up to that many entries
@@ -111,7 +128,7 @@ func (x *Index) ExtendBy(ctx context.Context, entryCount uint64) error {
 	if entryCount > 0 {
 		entryCount += chainSize - min(chainSize, x.lastChainSize.Swap(chainSize))
 	}
-	return x.ExtendTo(ctx, max(x.requestedSize.Load(), min(x.GetSize()+entryCount, chainSize)))
+	return x.runSteps(ctx, max(x.requestedSize.Load(), min(x.GetSize()+entryCount, chainSize)))
 }
 
 func (x *Index) runStep(ctx context.Context, size uint64) error {
@@ -122,7 +139,7 @@ func (x *Index) runStep(ctx context.Context, size uint64) error {
 	if err := x.loadSize(); err != nil {
 		return err
 	}
-	if x.GetSize() < size {
+	if x.skipExportedEntries(); x.GetSize() < size {
 		x.takeAppendedWrites()
 	}
 	start := x.GetSize()
@@ -217,7 +234,7 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 	if err := x.lock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	lastGap, err := x.findUnfilledGap(ctx, end)
+	lastGap, err := x.findUnfilledGap(ctx, x.archived.GetHead().Boundaries[cold.RecordHistories].PurgeLimit, end)
 	if err != nil {
 		x.lock.Release(1)
 		return nil, err
@@ -226,9 +243,12 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 	x.lock.Release(1)
 	defer version.Release()
 
+	// The local rows may lack the indexes below start. A purge follows its head, so that is read after the version.
+	head := x.archived.GetHead()
+	start := max(lastGap.end, head.Boundaries[cold.RecordHistories].PurgeLimit)
 	var indexes []uint64
 	addIndex := func(index uint64) {
-		if lastGap.end <= index && index < end && len(indexes) < maxCount {
+		if start <= index && index < end && len(indexes) < maxCount {
 			indexes, end = append(indexes, index), index
 		}
 	}
@@ -238,22 +258,34 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 			addIndex(candidate.index)
 		}
 	}
-	rows := version.NewIterator(appendRowKey(nil, write{hash, end - 1}),
-		append(appendRowKey(nil, write{hash, min(lastGap.end, end-1)}), 0))
-	for len(indexes) < maxCount && rows.Next() {
-		for _, index := range slices.Backward(decodeRow(rows.GetRow())) {
+	addRow := func(row *table.Row) {
+		for _, index := range slices.Backward(decodeRow(row)) {
 			addIndex(index)
 		}
 	}
-	if lastGap.end > 0 && len(indexes) < maxCount {
-		indexes = append(indexes, min(lastGap.end, end)-1)
+	startKey := appendRowKey(nil, write{hash, end - 1})
+	endKey := append(appendRowKey(nil, write{hash, min(lastGap.end, end-1)}), 0)
+	rows := version.NewIterator(startKey, endKey)
+	for len(indexes) < maxCount && rows.Next() {
+		addRow(rows.GetRow())
 	}
-	return indexes, rows.Close()
+	if err := rows.Close(); err != nil || len(indexes) == maxCount {
+		return indexes, err
+	}
+	if lastGap.end > 0 {
+		return append(indexes, min(lastGap.end, end)-1), nil
+	}
+	archived, err := x.archived.OpenReader(ctx, head, cold.RecordHistories, 0)
+	coldRows := archived.NewIterator(startKey, endKey)
+	for start = 0; len(indexes) < maxCount && coldRows.Next(ctx); {
+		addRow(coldRows.GetRow())
+	}
+	return indexes, cmp.Or(err, coldRows.Err())
 }
 
 // decodeRow returns the indexes of a row in ascending order.
 func decodeRow(row *table.Row) []uint64 {
-	indexes := []uint64{^binary.BigEndian.Uint64(row.Key[len(row.Key)-8:]) & (1<<(8*indexBytes) - 1)}
+	indexes := []uint64{getOldestIndex(row.Key)}
 	for reader := codec.NewReader(row.Value); reader.Len() > 0 && reader.Err() == nil; {
 		indexes = append(indexes, indexes[len(indexes)-1]+reader.ReadUint())
 	}

@@ -6,12 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 	"github.com/nerova-freight/ledger/test/growth"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // agedKeyspace describes a keyspace of the largest company under the aged mix. Each row has a new key.
@@ -30,7 +27,8 @@ var agedKeyspaces = []agedKeyspace{
 	{"request ids", 'd', 1400, 40, true},
 }
 
-// agedTree runs the planners on a manifest whose files do not exist. It flushes once a day, and has room for any job.
+// agedTree runs the planners on a manifest whose files do not exist. It flushes and exports once a day, and has room
+// for any job.
 type agedTree struct {
 	manifest     Manifest
 	options      Options
@@ -101,6 +99,9 @@ func (t *agedTree) runDay(day uint64, factor int64) {
 		flushed := newRun(t.writeTables(described, described.rowsPerSecond*24*3600/factor, day))
 		if keyspace.runs = slices.Concat([]*run{flushed}, keyspace.runs); described.isExpiring {
 			keyspace.expiry = NewExpiry(day)
+		} else if len(keyspace.runs) > 1 { // The purge after a daily export keeps the rows of that export.
+			purge := &merge{keyspaceIndex: described.index, inputs: keyspace.runs}
+			purge.replaceInputs(&t.manifest, t.writeTables(described, countRows(flushed.tables), day))
 		}
 	}
 	for {
@@ -137,10 +138,6 @@ func (t *agedTree) takeSample() growth.Sample {
 }
 
 func TestStateCostDoesNotGrowInTenYears(t *testing.T) {
-	growing := []string{
-		"table bytes of records", "table bytes of histories", "disk filter bytes of records", "file count",
-		"manifest bytes", "written bytes in a year",
-	}
 	// The factor divides the rates and the memory, and thus the number of tables.
 	factor := int64(64)
 	if *growth.IsLarge {
@@ -159,9 +156,6 @@ func TestStateCostDoesNotGrowInTenYears(t *testing.T) {
 	for _, described := range agedKeyspaces { // A keyspace has up to three runs in each tier, and ten years have six.
 		rules["run count of "+described.name] = growth.Rule{Limit: 6 * (minMergedRunCount - 1)}
 	}
-	series.RunForEachFigure(t, growing, func(t *testing.T, figure string) {
-		knownbug.ExpectFailureIf(t, slices.Contains(growing, figure), func(t require.TestingT) {
-			series.CheckIsBounded(t, figure, rules[figure])
-		})
-	})
+	rules["manifest bytes"] = growth.Rule{Noise: 256} // File numbers get longer.
+	series.RunForEachFigure(t, nil, func(t *testing.T, figure string) { series.CheckIsBounded(t, figure, rules[figure]) })
 }

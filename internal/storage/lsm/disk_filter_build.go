@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -84,7 +85,8 @@ func (r *filterRebuild) writeFilter(files *fileWriter) (rebuilt diskFilter, err 
 	}
 	defer func() { err = errors.Join(err, hashes.remove()) }()
 	rows := &Iterator{keyspaces: []keyspace{{runs: []*run{r.added}}}}
-	err = files.visitInBackground(rows, func(row *table.Row) error { return hashes.addHash(table.HashKey(row.Key)) })
+	err = files.visitInBackground(context.Background(), rows,
+		func(row *table.Row) error { return hashes.addHash(table.HashKey(row.Key)) })
 	for _, index := range r.keptIndexes {
 		rebuilt.runIDs = append(rebuilt.runIDs, r.old.runIDs[index])
 	}

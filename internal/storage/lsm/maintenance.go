@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -100,7 +101,7 @@ func (t *Tree) reserveJob() func() {
 	maintainer := &t.maintainer
 	maintainer.mutex.Lock()
 	defer maintainer.mutex.Unlock()
-	if maintainer.jobCount == maxJobCount || t.Err() != nil || t.IsClosed() {
+	if maintainer.jobCount >= maxJobCount || t.Err() != nil || t.IsClosed() {
 		return nil
 	}
 	version := t.AcquireVersion()
@@ -139,7 +140,8 @@ func (t *Tree) planJobLocked(manifest *Manifest) *job {
 	// Half of the room stays for the log, the chains and other jobs. A purge frees space, so it may use the reserve.
 	roomBytes, purgeRoomBytes := (freeBytes-t.options.ReserveBytes)/2, max(freeBytes/2, 0)
 	if planned := planMerge(manifest, isBusy, t.options, roomBytes, purgeRoomBytes); planned != nil {
-		return &job{planned.inputs, planned.estimateWrittenBytes(), func() error { return t.runMerge(planned) }}
+		runMerge := func() error { return t.runMerge(context.Background(), planned) }
+		return &job{planned.inputs, planned.estimateWrittenBytes(), runMerge}
 	}
 	if planned := planFilterRebuild(manifest, isBusy, t.options, roomBytes); planned != nil && !isBusy[rebuildToken] {
 		rebuild := &job{inputs: []*run{rebuildToken}, run: func() error { return t.runFilterRebuild(planned) }}
@@ -173,11 +175,11 @@ func (w *fileWriter) yieldUnlessClosed() error {
 }
 
 // visitInBackground calls visit for each of rows, and closes them.
-func (w *fileWriter) visitInBackground(rows *Iterator, visit func(*table.Row) error) (err error) {
+func (w *fileWriter) visitInBackground(ctx context.Context, rows *Iterator, visit func(*table.Row) error) (err error) {
 	for rowCount := 1; err == nil && rows.Next(); rowCount++ {
 		err = visit(rows.GetRow())
 		if rowCount%yieldRowCount == 0 {
-			err = cmp.Or(err, w.yieldUnlessClosed())
+			err = cmp.Or(err, w.yieldUnlessClosed(), ctx.Err())
 		}
 	}
 	return cmp.Or(rows.Close(), err)

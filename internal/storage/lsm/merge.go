@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/nerova-freight/ledger/internal/storage/table"
@@ -15,6 +16,8 @@ type merge struct {
 	inputs        []*run
 	// olderRuns follow inputs in the keyspace.
 	olderRuns []*run
+	// purge is nil for an ordinary merge.
+	purge *Purge
 }
 
 // estimateWrittenBytes leaves out the tables whose rows have all expired, and those that a purge of one run keeps.
@@ -28,11 +31,18 @@ func (m *merge) estimateWrittenBytes() (byteCount int64) {
 	return byteCount
 }
 
+func (m *merge) getMinShare(t *Tree) float64 {
+	if m.purge != nil {
+		return max(scanShare, t.getMergeShare(m.keyspaceIndex))
+	}
+	return t.getMergeShare(m.keyspaceIndex)
+}
+
 // runMerge requires that the version from which planned was made is retained.
-func (t *Tree) runMerge(planned *merge) error {
-	files := t.newFileWriter(func() float64 { return t.getMergeShare(planned.keyspaceIndex) })
+func (t *Tree) runMerge(ctx context.Context, planned *merge) error {
+	files := t.newFileWriter(func() float64 { return planned.getMinShare(t) })
 	output := &runWriter{fileWriter: files, isExpiring: planned.expiry != 0}
-	if err := planned.writeOutput(output); err != nil {
+	if err := planned.writeOutput(ctx, output); err != nil {
 		output.removeFiles()
 		return err
 	}
@@ -52,14 +62,15 @@ func (m *merge) replaceInputs(manifest *Manifest, output []*tableFile) {
 	keyspace.runs = slices.Concat(keyspace.runs[:start], replacement, keyspace.runs[start+len(m.inputs):])
 }
 
-func (m *merge) writeOutput(output *runWriter) error {
+func (m *merge) writeOutput(ctx context.Context, output *runWriter) error {
 	minKeptBytes := output.tree.options.TableBytes / 8
 	if m.expiry != 0 {
 		minKeptBytes = getMinTierBytes(output.tree.options)
 	}
 	for _, group := range groupOverlappingTables(m.inputs) {
 		var err error
-		first, isAlone := group.tables[0], len(group.tables) == 1
+		first := group.tables[0]
+		isAlone := len(group.tables) == 1 && !m.purge.overlapsRange(first.FirstKey, first.LastKey)
 		switch {
 		case isAlone && m.canDropUnread(first):
 		case isAlone && first.file.ContentBytes >= minKeptBytes && !m.expiry.coversBucket(first.purgeBucket):
@@ -67,7 +78,7 @@ func (m *merge) writeOutput(output *runWriter) error {
 			err = output.finishTable()
 			output.tables = append(output.tables, first)
 		default:
-			err = m.mergeRange(output, first.FirstKey, append(slices.Clip(group.lastKey), 0))
+			err = m.mergeRange(ctx, output, first.FirstKey, append(slices.Clip(group.lastKey), 0))
 		}
 		if err != nil {
 			return err
@@ -108,11 +119,14 @@ func (m *merge) canDropUnread(candidate *tableFile) bool {
 	return m.expiry.coversBucket(candidate.lastBucket) && !slices.ContainsFunc(listTables(m.olderRuns), isLiveOverlap)
 }
 
-func (m *merge) mergeRange(output *runWriter, start, end []byte) error {
+func (m *merge) mergeRange(ctx context.Context, output *runWriter, start, end []byte) error {
 	rows := &Iterator{start: start, end: end, keyspaces: []keyspace{{runs: m.inputs}}}
-	return output.visitInBackground(rows, func(row *table.Row) error {
+	return output.visitInBackground(ctx, rows, func(row *table.Row) error {
 		if row.IsDeleted || m.expiry.CoversValue(row.Value) {
 			return m.addDeletionIfNeeded(output, row.Key)
+		}
+		if m.purge != nil {
+			return m.purge.addRowUnlessSelected(output, row)
 		}
 		return output.addRow(*row)
 	})

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -65,7 +66,7 @@ func (t *Tree) MergeRuns(index byte) error {
 	if len(merged.runs) < 2 {
 		return nil
 	}
-	return t.runMerge(&merge{keyspaceIndex: index, expiry: merged.expiry, inputs: merged.runs})
+	return t.runMerge(context.Background(), &merge{keyspaceIndex: index, expiry: merged.expiry, inputs: merged.runs})
 }
 
 // FragmentKind is the type of a Fragment. Nodes exchange its values.

@@ -1,0 +1,46 @@
+# The old rows of the state move to the archive
+
+## Problem
+
+The archive bounded the chains, but not the state. Each record left 18.5 bytes on every node, and each write 9.8 more in the index of
+histories: 6 TB a year for the largest company. Final refusals and shared ids without a date left a row for good too. A new node copied all of it.
+
+An earlier implementation (commit `27ec434`, never released) supplied the tables, the filters and the idea of attached rows. It kept every
+merge input for ever, repeated its catalog in each manifest, knew no linked writes, refusals or rewinds, and could not repair a table.
+
+## Design
+
+Every six hours the leader scans its flushed state for the rows since the last export, uploads them as tables, reads them back, and uploads
+a catalog. It then commits a *head* of about 100 bytes, which names the catalog and each index's boundary. Each node rewrites its own keyspaces
+without the rows from before the *previous* export. The node that receives a request attaches the old rows that the request reads.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where is the catalog? | In the metadata: 5 MB in each manifest after a year. A file of the state: a rebuild must derive it. An object in the archive. | The object, with a cached copy. Apply needs only the boundaries, so a restart, a copy and a backup carry 100 bytes. |
+| What does apply see of a row that is due to be purged? | Whatever the node still has, as before: one read without an attachment makes the nodes diverge. Nothing. | Nothing. A row below the limit is hidden on every node, so the purge needs no mark in the manifest, and a forgotten read is a wrong answer that a model test sees on any node. |
+| Linked writes run long after their request. | Hold back the limit: an outage of the consortium then fills the disk. Rewrite their rows with a new position: a new row format. Keep their rows in the metadata. | The last. Each export adds the rows that it is about to hide. |
+| Two exports overtake a request. | Drop it silently, as before: the client waits for its timeout. Answer it as pending. | Pending, at once. The retry attaches newer rows. |
+| Every id can have a final refusal. | Probe the filter for each request: a node without filters could take no write during an outage. Keep the latest date of an exported refusal in the head. | The date. A put under a new UUIDv7 needs no lookup and no attachment. |
+| When is a merge input deleted? | A list of retired tables with their times: it depends on the nodes' clocks. Object names that start with the head's sequence. | The names. The horizon is the last sequence whose objects all precede the oldest base backup, by the store's clock. Whatever its catalog does not list goes, uncommitted uploads included. |
+| How is a lost table repaired? | A second copy: twice the cost, and one more thing to erase. From the chain. | From the chain, as a *revision*: a new table for the same run and key range. Any node can commit one. A lost catalog is the same repair for every index. |
+| An old directory backup names deleted tables. | Keep all inputs, as before: nothing can be erased. Refuse the restore. Repair it. | The restored company derives its tables again, and serves all other requests meanwhile. |
+
+A checkpoint is the private index at the end of an export, not a digest of its tables. So it survives a revision, and the chain needs no new kind of entry.
+The price is that a rebuild trusts the tables, which are authenticated, and which each full audit compares with a replay.
+
+For erasure: a revision takes its rows from the chain, so it omits what a redacted segment omits. Catalogs hold each table's first and last key, and
+are deleted like tables. Attached rows are in the company log and its archived copy, and held rows in the metadata.
+
+## Checks
+
+`TestColdTierAnswersAsALocalStateDoes` runs three replicas that export, merge, purge, collect garbage, lose power and copy each other's disks, with
+delayed requests, heads and batches, outages, and lost or corrupt objects. A map in the test predicts each outcome, read, scan, history, id and refusal.
+It counts that apply sends no request. Three more tests add rebuilds, restores and a rewind.
+
+## What went wrong
+
+- The first model used a replica that purges nothing as its reference. Since every replica hides the same rows, that would have checked nothing.
+- A corrupt catalog at the horizon made each collection fail. It now deletes nothing until the horizon has moved.
+- With a hung store, an increment read its row on the goroutine of the client's stream. The SDK took the 2 s of silence for a failed node, and a batch
+  with an unanswered attempt cannot be divided, so its other writes waited for the whole outage. Increments of archived values had the same fault.
+  Both now wait in the background, and after one timeout all reads of rows fail at once until a probe is answered.
