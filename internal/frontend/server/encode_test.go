@@ -69,8 +69,8 @@ func TestContainerOfAHolderConditionIsNormalized(t *testing.T) {
 
 func TestEveryCustodyKindHasItsField(t *testing.T) {
 	for kind := custody.KindRegister; !strings.HasPrefix(kind.String(), "kind "); kind++ {
-		if kind == custody.KindCarryOver || kind == custody.KindExtension {
-			continue // Only nodes send the first, and each subtype of the second has its own field.
+		if kind.IsInternal() || kind == custody.KindExtension {
+			continue // Each subtype of an extension has its own field.
 		}
 		name, _ := nerovav1.NewCustodyTransaction(kind.String(), &nerovav1.CustodyOperation{}).GetCustody()
 		require.Equal(t, kind, custodyKinds[name])
