@@ -17,6 +17,7 @@ func ParseConfiguration(message *nerovav1.Configuration) (*consortium.Config, er
 	rows := make([]consortium.Participant, len(message.GetParticipants()))
 	for index, row := range message.GetParticipants() {
 		rows[index].Status, rows[index].Version = consortium.ParticipantStatus(row.Status), row.Version
+		rows[index].Scope, rows[index].InspectQuota = consortium.Scope(row.Scope), int(row.InspectQuota)
 		if err := json.Unmarshal(row.Config, &rows[index].Member); err != nil {
 			return nil, fmt.Errorf("config of participant %s is not valid JSON: %w", row.Name, err)
 		}

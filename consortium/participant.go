@@ -71,6 +71,8 @@ type Participant struct {
 	// ConversionIndex is set if a full member or a voter has got ScopeView: it is the index of the shared entry that gave
 	// it. The company may still fetch the whole chain up to the end of that slot.
 	ConversionIndex uint64 `json:"conversion_index,omitempty"`
+	// InspectQuota, unless 0, replaces DefaultInspectQuota. It needs RuleVersion6.
+	InspectQuota int `json:"inspect_quota,omitempty"`
 }
 
 // participantRow is a Participant with the values that tables derive from it once, and then share.

@@ -29,5 +29,19 @@ func (p *Participant) IsViewMember() bool { return p.HasViewScope() && p.IsActiv
 // HasViewRows reports whether any row has ScopeView. Only then do the voters keep view logs.
 func (p *Participants) HasViewRows() bool { return p != nil && p.hasViewRows }
 
-// GetIDLimit returns the highest ID of a row plus 1, or 0 for the empty table.
-func (p *Participants) GetIDLimit() int { return len(p.getRows()) }
+// NewViewScopeError explains why a node of the company called name gets no entries.
+func NewViewScopeError(name string) error {
+	return fmt.Errorf(`%s has the scope view, and this release runs only nodes with the scope full; the voters can run `+
+		`"nerova governance set %s --scope full"`, name, name)
+}
+
+// DefaultInspectQuota is the number of containers outside its view that a member may inspect in a day.
+const DefaultInspectQuota = 1000
+
+// GetInspectQuota returns Participant.InspectQuota of the company called name, or else DefaultInspectQuota.
+func (c *Config) GetInspectQuota(name string) int {
+	if row := c.GetParticipant(name); row != nil && row.InspectQuota > 0 {
+		return row.InspectQuota
+	}
+	return DefaultInspectQuota
+}

@@ -2,6 +2,10 @@ package contract
 
 import "github.com/nerova-freight/ledger/consortium"
 
+// MaxViewRecordBytes limits the output and the rows of a shared transaction that a view member receives. One that
+// exceeds it is rejected with CodeMalformed.
+const MaxViewRecordBytes = 1 << 20
+
 // Audience collects who receives the record of one shared transaction, and which rows that record holds. A view member
 // receives only the entries in whose audience it is, and executes nothing.
 //
@@ -36,6 +40,6 @@ type Audience interface {
 // transaction of governance, of evidence or of a custom contract goes to the public log with all its writes.
 type PublicRowLister interface {
 	// ListPublicPrefixes returns constants in ascending order, of which none starts another: the prefixes of the rows that
-	// only published transactions write. The public log starts with those rows.
+	// only published transactions write. A new view member starts with an image of those rows.
 	ListPublicPrefixes() []string
 }

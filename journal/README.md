@@ -19,6 +19,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Participants as rows of the shared state](participant-rows.md)
 - [Relaying for participants](relaying-for-participants.md)
 - [A participant's connections](participant-connections.md)
+- [View logs: the voters' side of participant views](view-logs.md)
 - [A member with a weak machine](weak-members.md)
 - [Links between companies over real networks](links.md)
 - [Ordering over real links](real-links.md)

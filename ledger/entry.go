@@ -47,16 +47,17 @@ const (
 	KindRequestRows EntryKind = 11
 	// KindTrailer: Time, Trailer. While the consortium has view members, it follows the transactions of each slot.
 	KindTrailer EntryKind = 12
-	// KindPublicState: Config as a byte string, and Rows. It precedes a trailer, and gives the public log what no
-	// transaction's rows hold. Config is a result of consortium.EncodeConfigAndRows, and the keys of Rows start with that
-	// of their contract. One with a configuration opens the public log, and replaces all earlier public state.
-	KindPublicState EntryKind = 13
+	// KindPublicImage: Time, PublicImage. The parts of an image precede a trailer. They are in no log.
+	KindPublicImage EntryKind = 13
 	// KindBatchRecord: Epoch, Slot, Time, SharedStart, and the only element of Batches, whose first transaction has the
 	// index SharedStart. It is in no chain: it replaces the slot header in the view log of the batch's origin.
 	KindBatchRecord EntryKind = 14
 	// sharedWithViewPartByte starts a KindShared with a ViewPart. The outcome is followed by WriteDigest and
 	// RequestListPart as byte strings, and by ViewPart.
 	sharedWithViewPartByte = 15
+	// KindTableChange: Time, Config. It follows the transactions of a slot with a trailer, and gives the public log the
+	// participant rows that the slot has changed, as a result of consortium.EncodeConfigAndRows.
+	KindTableChange EntryKind = 16
 )
 
 // WriteDigestBytes is the length of an Entry.WriteDigest.
@@ -129,8 +130,8 @@ type Entry struct {
 	// RequestRows is a sequence of rows of the company's own state: the key and the value as byte strings.
 	RequestRows []byte
 
-	Trailer *Trailer
-	Rows    Rows
+	Trailer     *Trailer
+	PublicImage *PublicImage
 }
 
 // GetEntryKind returns the Kind of an encoded entry, which is not empty.
@@ -216,8 +217,10 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		return codec.AppendBytes(codec.AppendUint(buffer, entry.SharedSize), entry.RequestRows)
 	case KindTrailer:
 		return appendTrailer(codec.AppendInt(buffer, entry.Time), entry.Trailer)
-	case KindPublicState:
-		return append(codec.AppendBytes(buffer, entry.Config), entry.Rows...)
+	case KindPublicImage:
+		return appendPublicImage(codec.AppendInt(buffer, entry.Time), entry.PublicImage)
+	case KindTableChange:
+		return append(codec.AppendInt(buffer, entry.Time), entry.Config...)
 	case KindBatchRecord:
 		buffer = codec.AppendInt(codec.AppendUint(codec.AppendUint(buffer, entry.Epoch), entry.Slot), entry.Time)
 		return appendBatchHeader(codec.AppendUint(buffer, entry.SharedStart), entry.Batches[0])
@@ -353,8 +356,10 @@ func DecodeEntry(data []byte) (Entry, error) {
 		entry.SharedSize, entry.RequestRows = reader.ReadUint(), reader.ReadBytes()
 	case KindTrailer:
 		entry.Time, entry.Trailer = reader.ReadInt(), readTrailer(reader)
-	case KindPublicState:
-		entry.Config, entry.Rows = reader.ReadBytes(), readRows(reader)
+	case KindPublicImage:
+		entry.Time, entry.PublicImage = reader.ReadInt(), readPublicImage(reader)
+	case KindTableChange:
+		entry.Time, entry.Config = reader.ReadInt(), reader.ReadRest()
 	case KindBatchRecord:
 		entry.Epoch, entry.Slot, entry.Time = reader.ReadUint(), reader.ReadUint(), reader.ReadInt()
 		entry.SharedStart, entry.Batches = reader.ReadUint(), []BatchHeader{readBatchHeader(reader)}

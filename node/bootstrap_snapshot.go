@@ -99,7 +99,9 @@ func (s *settings) newDownloader() (*join.Downloader, error) {
 	if err != nil {
 		return nil, err
 	}
-	downloader := &join.Downloader{Genesis: s.Genesis, Known: cmp.Or(contacts, s.Genesis), Logger: s.Logger}
+	downloader := &join.Downloader{
+		Company: s.Config.Company, Genesis: s.Genesis, Known: cmp.Or(contacts, s.Genesis), Logger: s.Logger,
+	}
 	downloader.Sources, err = s.NewDialOnlySources(downloader.Known)
 	return downloader, err
 }

@@ -60,7 +60,7 @@ func (n *node) openRouter(linkOptions transport.Options) {
 	options := participant.Options{
 		Company: n.Config.Company, Service: n.service, Chain: replica.SharedChain{Replica: n.replica},
 		Link: n.link, LinkOptions: linkOptions, Agent: n.agentProxy, FindLastCheckpoint: n.formerMembers.FindLastCheckpoint,
-		Logger: n.Logger,
+		Budget: n.Budget, Logger: n.Logger,
 	}
 	if n.faults != nil {
 		options.WrapSession = n.faults.WrapSession

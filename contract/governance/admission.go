@@ -7,9 +7,10 @@ import (
 
 const (
 	// admissionHeaderBytes exceeds the size of a proposal without its members, and rowVersionBytes that of an entry of
-	// Change.RowVersions.
+	// Change.RowVersions. scopeBytes leaves room for Change.SetAddedScope.
 	admissionHeaderBytes = 64
 	rowVersionBytes      = 43
+	scopeBytes           = 38
 )
 
 // NewAdmissions returns the fewest changes that add members to current as participants, in order, within the size limit
@@ -17,7 +18,7 @@ const (
 func NewAdmissions(current *consortium.Config, members []consortium.Member) (changes []Change) {
 	freeBytes := 0
 	for _, member := range members {
-		memberBytes := len(appendMember(nil, member)) + rowVersionBytes
+		memberBytes := len(appendMember(nil, member)) + rowVersionBytes + scopeBytes
 		if memberBytes > freeBytes {
 			changes, freeBytes = append(changes, Change{}), ledger.MaxSharedPayloadBytes-admissionHeaderBytes
 		}

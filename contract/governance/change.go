@@ -51,6 +51,8 @@ type Change struct {
 	// Scopes sets the scopes of participants, including those that the change adds or demotes, which otherwise get
 	// consortium.ScopeFull. It needs rule version 6.
 	Scopes map[string]consortium.Scope `json:"scopes,omitempty"`
+	// InspectQuotas likewise sets consortium.Participant.InspectQuota.
+	InspectQuotas map[string]int `json:"inspect_quotas,omitempty"`
 }
 
 // Update replaces the fields of the member called Name that are not nil or
@@ -93,8 +95,9 @@ func (c *Change) CheckRuleVersion(current *consortium.Config) error {
 	if c.hasParticipantFields() && !current.HasRuleVersion(consortium.RuleVersion4) {
 		return fmt.Errorf("participants need rule version 4, but epoch %d runs version %d", current.Epoch, current.Version)
 	}
-	if len(c.Scopes) > 0 && !current.HasRuleVersion(consortium.RuleVersion6) {
-		return fmt.Errorf("a scope needs rule version 6, but epoch %d runs version %d", current.Epoch, current.Version)
+	if c.hasViewFields() && !current.HasRuleVersion(consortium.RuleVersion6) {
+		return fmt.Errorf("a scope or an inspect quota needs rule version 6, but epoch %d runs version %d",
+			current.Epoch, current.Version)
 	}
 	if c.GlobalEngine != "" && !current.HasRuleVersion(consortium.RuleVersion4) {
 		return fmt.Errorf("global_engine needs rule version 4, but epoch %d runs version %d", current.Epoch, current.Version)

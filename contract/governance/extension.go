@@ -14,7 +14,7 @@ const upgradeMarker = "\x00nerova upgrade from rule version 1\x00"
 
 // getFormat returns the lowest format that holds the change.
 func (c *Change) getFormat() byte {
-	if len(c.Scopes) > 0 {
+	if c.hasViewFields() {
 		return scopeFormat
 	}
 	if c.GlobalEngine != "" {
@@ -83,7 +83,7 @@ func readChange(reader *codec.Reader, format byte) Change {
 			change.GlobalEngine = readString(reader)
 		}
 		if format >= scopeFormat {
-			change.Scopes = readScopes(reader)
+			readScopes(reader, &change)
 		}
 		if expected := change.getFormat(); expected != format {
 			reader.Fail("change has format %d, expected %d", format, expected)

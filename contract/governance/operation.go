@@ -18,7 +18,7 @@ const (
 	participantFormat = 4
 	// engineFormat appends Change.GlobalEngine to participantFormat.
 	engineFormat = 5
-	// scopeFormat appends Change.Scopes to engineFormat.
+	// scopeFormat appends Change.Scopes and Change.InspectQuotas to engineFormat.
 	scopeFormat = 6
 )
 

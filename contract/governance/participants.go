@@ -45,7 +45,8 @@ func readParticipantFields(reader *codec.Reader, change *Change) {
 
 // ListCompanies returns the name of each company that the change adds, removes or alters.
 func (c *Change) ListCompanies() []string {
-	names := slices.Concat(c.Remove, c.Promote, c.Demote, slices.Sorted(maps.Keys(c.Scopes)))
+	names := slices.Concat(c.Remove, c.Promote, c.Demote, slices.Sorted(maps.Keys(c.Scopes)),
+		slices.Sorted(maps.Keys(c.InspectQuotas)))
 	for _, member := range slices.Concat(c.Add, c.AddNonVoting, c.AddParticipants) {
 		names = append(names, member.Name)
 	}

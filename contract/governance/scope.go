@@ -9,20 +9,27 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 )
 
+func (c *Change) hasViewFields() bool { return len(c.Scopes)+len(c.InspectQuotas) > 0 }
+
 // appendScopes appends what scopeFormat adds to engineFormat.
 func appendScopes(buffer []byte, change *Change) []byte {
-	return codec.AppendMap(buffer, change.Scopes, func(buffer []byte, scope consortium.Scope) []byte {
+	buffer = codec.AppendMap(buffer, change.Scopes, func(buffer []byte, scope consortium.Scope) []byte {
 		return codec.AppendString(buffer, string(scope))
 	})
+	return codec.AppendMap(buffer, change.InspectQuotas, appendInt)
 }
 
-func readScopes(reader *codec.Reader) map[string]consortium.Scope {
-	return codec.ReadMap(reader, func(reader *codec.Reader) consortium.Scope {
-		return consortium.Scope(readString(reader))
-	})
+func readScopes(reader *codec.Reader, change *Change) {
+	readScope := func(reader *codec.Reader) consortium.Scope { return consortium.Scope(readString(reader)) }
+	if scopes := codec.ReadMap(reader, readScope); len(scopes) > 0 {
+		change.Scopes = scopes
+	}
+	if quotas := codec.ReadMap(reader, readInt); len(quotas) > 0 {
+		change.InspectQuotas = quotas
+	}
 }
 
-// setScopes applies Change.Scopes, after the other changes of rows, as the shared entry at index does.
+// setScopes applies Change.Scopes and Change.InspectQuotas, after the other changes of rows. index is the entry's.
 func (e *rowEditor) setScopes(change *Change, index uint64) error {
 	for _, name := range slices.Sorted(maps.Keys(change.Scopes)) {
 		scope, row := change.Scopes[name], e.editActiveRow(name)
@@ -41,5 +48,24 @@ func (e *rowEditor) setScopes(change *Change, index uint64) error {
 			row.Scope = scope
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(change.InspectQuotas)) {
+		row := e.editActiveRow(name)
+		if row == nil {
+			return fmt.Errorf("inspect_quotas: %+.40q is not a participant", name)
+		}
+		row.InspectQuota = change.InspectQuotas[name]
+	}
 	return nil
+}
+
+// SetAddedScope gives scope to each participant that the change adds. ScopeFull leaves the change valid under the rule
+// versions that have no scopes.
+func (c *Change) SetAddedScope(scope consortium.Scope) {
+	if scope == consortium.ScopeFull {
+		return
+	}
+	c.Scopes = map[string]consortium.Scope{}
+	for _, member := range c.AddParticipants {
+		c.Scopes[member.Name] = scope
+	}
 }

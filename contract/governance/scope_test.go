@@ -35,6 +35,10 @@ func TestScopeIsSetAtAdmissionAndByConversion(t *testing.T) {
 	chain.enactChange(Change{Update: []Update{{Name: "full", Quota: new(7)}}, Scopes: newScopes("view", "full")})
 	require.Equal(t, conversionIndex, chain.Config.GetParticipant("full").ConversionIndex)
 
+	chain.enactChange(Change{InspectQuotas: map[string]int{"view": 5}})
+	require.Equal(t, []int{5, 1000}, []int{chain.Config.GetInspectQuota("view"), chain.Config.GetInspectQuota("full")})
+	chain.requireInvalid(Change{InspectQuotas: map[string]int{"company0": 5}}, "is not a participant")
+
 	chain.requireInvalid(Change{Promote: []string{"full"}}, "it needs the scope full first")
 	chain.requireInvalid(Change{Scopes: newScopes(consortium.ScopeView, "company0")}, "is not a participant")
 	chain.requireInvalid(Change{Scopes: newScopes("partial", "view")}, "expected full or view")
@@ -50,7 +54,7 @@ func TestScopeIsSetAtAdmissionAndByConversion(t *testing.T) {
 func TestScopeIsMalformedBeforeRuleVersion6(t *testing.T) {
 	chain := newScopeLedger(t, consortium.RuleVersion5)
 	change := Change{AddParticipants: newMembers("view"), Scopes: newScopes(consortium.ScopeView, "view")}
-	require.ErrorContains(t, change.CheckRuleVersion(chain.Config), "a scope needs rule version 6")
+	require.ErrorContains(t, change.CheckRuleVersion(chain.Config), "needs rule version 6")
 	payload, err := chain.newProposal(change).Encode()
 	require.NoError(t, err)
 	_, outcome := chain.Execute("company0", Name, payload)

@@ -388,6 +388,8 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 		return e.receiveRecoveries(sender, message)
 	case wire.KindClockReport:
 		return e.receiveClockReport(sender, message.Body)
+	case wire.KindViewScope:
+		sender.viewScopeUntil = e.now + viewScopeLifetime
 	case wire.KindEcho:
 		sender.roundTrip.receiveEcho(e.now, message.Body)
 	case wire.KindBatch:

@@ -120,7 +120,7 @@ func (p *participant) dispatch(sender *peer, message wire.Message) error {
 		return p.receiveHeldBatch(sender, message.Body)
 	case wire.KindFetchResponse:
 		return cmp.Or(p.receiveRemovalProof(message.Body), p.epoch.dispatch(sender, message))
-	case wire.KindEcho, wire.KindRecoveries:
+	case wire.KindEcho, wire.KindRecoveries, wire.KindViewScope:
 		return p.epoch.dispatch(sender, message)
 	}
 	return nil

@@ -39,6 +39,9 @@ type peer struct {
 	// lastFrameAt is when a frame last came or isConnected was last set, and connectedAt only the latter.
 	lastFrameAt, connectedAt time.Duration
 
+	// viewScopeUntil is when its last wire.KindViewScope expires.
+	viewScopeUntil time.Duration
+
 	suspendedUntil time.Duration
 	violationCount uint64
 	messageBudget  rateBudget

@@ -29,6 +29,8 @@ func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
 		return nil, err
 	case entry.Kind == ledger.KindConfiguration && r.block == nil:
 		return r.rebuildRecovery(entry.Config)
+	case entry.Kind.IsViewBookkeeping() && r.block == nil:
+		return nil, nil // Apply derives it from the slot, which is complete.
 	case entry.Kind == ledger.KindSlotHeader && r.block == nil:
 		*r = blockRebuilder{
 			slot:  entry.Slot,

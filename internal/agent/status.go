@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -111,6 +112,7 @@ func (c *Core) GetStatus() Status {
 		status.ClockOrigin = e.options.GetWallTime().Add(-e.now)
 		e.participant.completeStatus(&status)
 	}
+	status.StallCause = cmp.Or(e.describeViewScope(), status.StallCause)
 	if c.rollbackCheck != nil && c.rollbackCheck.hasLostBatch {
 		status.StallCause, status.LostBatchNumber = lostBatchCause, c.rollbackCheck.lostNumber
 	}

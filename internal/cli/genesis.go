@@ -101,7 +101,9 @@ func printConfiguration(output io.Writer, configuration *consortium.Config) {
 	fmt.Fprintln(output, "COMPANY\tSIGNING KEY\tCA SHA-256\tROLES\tPREFIXES\tQUOTA\tADDRESSES")
 	for index, member := range append(configuration.ListAllMembers(), configuration.ListParticipants()...) {
 		name := member.Name
-		if configuration.GetParticipant(name) != nil {
+		if row := configuration.GetParticipant(name); row.HasViewScope() {
+			name += " (participant, view)"
+		} else if row != nil {
 			name += " (participant)"
 		} else if index >= len(configuration.Members) {
 			name += " (non-voting)"

@@ -153,6 +153,9 @@ func newProposals(current *consortium.Config, change governance.Change) ([]*nero
 	parts := []governance.Change{change}
 	if len(change.AddParticipants) > 0 && change.FaultCount == nil {
 		parts = governance.NewAdmissions(current, change.AddParticipants)
+		for index := range parts {
+			parts[index].SetAddedScope(cmp.Or(change.Scopes[change.AddParticipants[0].Name], consortium.ScopeFull))
+		}
 	}
 	if len(parts) > governance.MaxProposalCount {
 		return nil, fmt.Errorf("%d member files need %d proposals, but a company may have %d open; pass fewer files",
@@ -203,7 +206,9 @@ func haveSameRows(first, second *consortium.Config, change *governance.Change) b
 		var rows []consortium.Participant
 		for _, name := range change.ListCompanies() {
 			if row := config.Participants.Find(name); row != nil {
-				rows = append(rows, consortium.Participant{Member: row.Member, Status: row.Status})
+				rows = append(rows, consortium.Participant{
+					Member: row.Member, Status: row.Status, Scope: row.Scope, InspectQuota: row.InspectQuota,
+				})
 			}
 		}
 		return consortium.EncodeConfigAndRows(nil, rows)

@@ -21,6 +21,7 @@ import (
 func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 	var isSameCompany, isNonVoting, isParticipant bool
 	var named governance.Privileges
+	scope := scopeFlag(consortium.ScopeFull)
 	command := flags.newProposeCommand("add-company MEMBER_FILE...", "Propose to add a voter, or participants", 1,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
 			var members []consortium.Member
@@ -38,7 +39,11 @@ func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 			case isParticipant:
 				// Companies that pass the files in another order approve the same proposal.
 				slices.SortFunc(members, func(a, b consortium.Member) int { return strings.Compare(a.Name, b.Name) })
-				return governance.Change{AddParticipants: members}, nil
+				change := governance.Change{AddParticipants: members}
+				change.SetAddedScope(consortium.Scope(scope))
+				return change, nil
+			case request.hasFlag("scope"):
+				return governance.Change{}, errors.New("--scope needs --participant, because a voter receives all entries")
 			case isNonVoting:
 				return governance.Change{AddNonVoting: members}, nil
 			case !request.current.HasRuleVersion(consortium.RuleVersion2):
@@ -56,9 +61,24 @@ func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 	command.Flags().BoolVar(&isParticipant, "participant", false,
 		"add members that hold containers and write, but do not vote (from rule version 4 on)")
 	command.Flags().BoolVar(&isNonVoting, "non-voting", false, `keep it read-only until "promote" (before rule version 4)`)
+	command.Flags().Var(&scope, "scope", scopeUsage)
 	command.MarkFlagsMutuallyExclusive("participant", "non-voting")
 	addPrivilegeFlags(command, &named)
 	return command
+}
+
+const scopeUsage = `"full" for all shared entries, or "view" for those that concern it (from rule version 6 on)`
+
+// scopeFlag is the pflag.Value of a consortium.Scope.
+type scopeFlag consortium.Scope
+
+func (s *scopeFlag) String() string { return string(*s) }
+
+func (s *scopeFlag) Type() string { return "string" }
+
+func (s *scopeFlag) Set(text string) error {
+	*s = scopeFlag(strings.ToLower(text))
+	return consortium.Scope(*s).Validate()
 }
 
 // readAddedMember returns the member in the file at path, with its ID if it is a company that returns.
@@ -225,26 +245,37 @@ func newKeyMatcher(keys [][]byte) func(key []byte) bool {
 
 func newSetTermsCommand(flags *globalFlags) *cobra.Command {
 	var roles, prefixes []string
-	var quota, byteQuota, registrationLimit int
-	command := flags.newProposeCommand("set NAME", "Propose a company's new roles, prefixes or limits", 1,
+	var quota, byteQuota, registrationLimit, inspectQuota int
+	var scope scopeFlag
+	command := flags.newProposeCommand("set NAME", "Propose a company's new roles, prefixes, limits or scope", 1,
 		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			var change governance.Change
+			name := request.arguments[0]
+			if request.hasFlag("scope") {
+				change.Scopes = map[string]consortium.Scope{name: consortium.Scope(scope)}
+			}
+			if request.hasFlag("inspect-quota") {
+				change.InspectQuotas = map[string]int{name: inspectQuota}
+			}
 			if !slices.ContainsFunc(
 				[]string{"roles", "prefixes", "quota", "byte-quota", "registration-limit"}, request.hasFlag,
 			) {
-				return governance.Change{},
-					errors.New(
-						"pass at least one of --roles, --prefixes, --quota, --byte-quota and --registration-limit",
-					)
+				if len(change.ListCompanies()) == 0 {
+					return change, errors.New("pass at least one of --roles, --prefixes, --quota, --byte-quota, " +
+						"--registration-limit, --scope and --inspect-quota")
+				}
+				return change, nil
 			}
 			// The lists are sorted, so that companies that type them in another order approve the same proposal.
-			return governance.Change{Update: []governance.Update{{
-				Name:              request.arguments[0],
+			change.Update = []governance.Update{{
+				Name:              name,
 				Roles:             getFlagValue(request, "roles", normalizeList(roles, strings.ToLower)),
 				Prefixes:          getFlagValue(request, "prefixes", normalizeList(prefixes, strings.ToUpper)),
 				Quota:             getFlagValue(request, "quota", quota),
 				ByteQuota:         getFlagValue(request, "byte-quota", byteQuota),
 				RegistrationLimit: getFlagValue(request, "registration-limit", registrationLimit),
-			}}}, nil
+			}}
+			return change, nil
 		})
 	const defaultText = " (0 means the consortium's default)"
 	command.Flags().StringSliceVar(&roles, "roles", nil, `all its roles; "" for none`)
@@ -252,6 +283,9 @@ func newSetTermsCommand(flags *globalFlags) *cobra.Command {
 	command.Flags().IntVar(&quota, "quota", 0, "its handoffs per second, or other work of equal cost"+defaultText)
 	command.Flags().IntVar(&byteQuota, "byte-quota", 0, "its bytes per second between companies"+defaultText)
 	command.Flags().IntVar(&registrationLimit, "registration-limit", 0, "containers that it may register"+defaultText)
+	command.Flags().Var(&scope, "scope", scopeUsage)
+	command.Flags().IntVar(&inspectQuota, "inspect-quota", 0,
+		"containers outside its view that a participant may inspect in a day (0 means 1,000)")
 	return command
 }
 

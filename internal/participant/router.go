@@ -20,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -43,6 +44,7 @@ type Options struct {
 	FindLastCheckpoint func(company string) (ledger.Checkpoint, bool)
 	// WrapSession, unless nil, injects faults into each participant's session.
 	WrapSession func(company string, session transport.ParticipantSession) transport.ParticipantSession
+	Budget      *background.Budget
 	Logger      *slog.Logger
 }
 
@@ -60,6 +62,8 @@ type Router struct {
 	listener *transport.ParticipantListener
 	server   *relay.Server
 	dialer   *transport.RelayDialer
+	// gapFillRequests has room for one.
+	gapFillRequests chan struct{}
 
 	// mutex guards the next fields, and orders the activations of the link.
 	mutex sync.Mutex
@@ -75,8 +79,10 @@ type Router struct {
 // NewRouter must be called before the link runs. Its connections to relays end with ctx.
 func NewRouter(ctx context.Context, options Options) *Router {
 	r := &Router{Options: options, dialer: transport.NewRelayDialer(ctx, options.LinkOptions)}
+	r.gapFillRequests = make(chan struct{}, 1)
 	r.server = relay.NewServer(relay.Options{
 		Context: ctx, Chain: r.Chain, Forward: r.Agent.ForwardAttachment, Scheduler: timing.SystemScheduler, Logger: r.Logger,
+		ReadViews: r.Chain.ReadViews, RequestGapFill: r.requestGapFill,
 		FetchIdleSlot:    func() (wire.IdleSlot, bool) { return r.Agent.FetchIdleSlot(ctx) },
 		FetchHeldBatches: func() map[string]wire.HeldBatch { return r.Agent.FetchHeldBatches(ctx) },
 		GetView: func() relay.View {
@@ -107,6 +113,7 @@ func (r *Router) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { r.followProgress(ctx) })
+	tasks.Go(func() { r.fillGaps(ctx) })
 	for timing.WaitForTick(ctx, availabilityCheckInterval) {
 		r.listener.CloseConnectionsIfUnavailable()
 		r.mutex.Lock()

@@ -44,6 +44,8 @@ const (
 	EntryKind_ABANDONED_STATE EntryKind = 8
 	// For repairs: the ids of some hundred earlier requests.
 	EntryKind_REQUEST_IDS EntryKind = 9
+	// After a slot's transactions: what participants with the scope view need to verify their entries.
+	EntryKind_VIEW_LOGS EntryKind = 12
 	// Only in the view EVENTS: one of the changes that the custody entry at position makes.
 	EntryKind_CHANGE EntryKind = 20
 )
@@ -61,6 +63,7 @@ var (
 		7:  "ACTIVATION",
 		8:  "ABANDONED_STATE",
 		9:  "REQUEST_IDS",
+		12: "VIEW_LOGS",
 		20: "CHANGE",
 	}
 	EntryKind_value = map[string]int32{
@@ -74,6 +77,7 @@ var (
 		"ACTIVATION":             7,
 		"ABANDONED_STATE":        8,
 		"REQUEST_IDS":            9,
+		"VIEW_LOGS":              12,
 		"CHANGE":                 20,
 	}
 )
@@ -2059,7 +2063,7 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
 	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"%\n" +
 	"\aReceipt\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument*\xc2\x01\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument*\xd1\x01\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTRANSACTION\x10\x01\x12\x11\n" +
@@ -2072,7 +2076,8 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"ACTIVATION\x10\a\x12\x13\n" +
 	"\x0fABANDONED_STATE\x10\b\x12\x0f\n" +
-	"\vREQUEST_IDS\x10\t\x12\n" +
+	"\vREQUEST_IDS\x10\t\x12\r\n" +
+	"\tVIEW_LOGS\x10\f\x12\n" +
 	"\n" +
 	"\x06CHANGE\x10\x14*M\n" +
 	"\x04View\x12\x14\n" +

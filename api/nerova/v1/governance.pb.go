@@ -456,7 +456,11 @@ type Participant struct {
 	// What the row_versions of a change that names the company must hold.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Its keys and terms, in the format of a member of the genesis file.
-	Config        []byte `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
+	Config []byte `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
+	// "view" if it receives only the entries that concern it, from rule version 6 on. Empty if it receives all.
+	Scope string `protobuf:"bytes,5,opt,name=scope,proto3" json:"scope,omitempty"`
+	// The containers outside its view that it may inspect in a day. 0 means the default.
+	InspectQuota  uint64 `protobuf:"varint,6,opt,name=inspect_quota,json=inspectQuota,proto3" json:"inspect_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +521,20 @@ func (x *Participant) GetConfig() []byte {
 		return x.Config
 	}
 	return nil
+}
+
+func (x *Participant) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *Participant) GetInspectQuota() uint64 {
+	if x != nil {
+		return x.InspectQuota
+	}
+	return 0
 }
 
 // Evidence is a recorded proof that a company signed two conflicting messages.
@@ -739,12 +757,14 @@ const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\x17required_approval_count\x18\x05 \x01(\x04R\x15requiredApprovalCount\x12;\n" +
 	"\vshared_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"sharedTime\x12:\n" +
-	"\fparticipants\x18\a \x03(\v2\x16.nerova.v1.ParticipantR\fparticipants\"k\n" +
+	"\fparticipants\x18\a \x03(\v2\x16.nerova.v1.ParticipantR\fparticipants\"\xa6\x01\n" +
 	"\vParticipant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06config\x18\x04 \x01(\fR\x06config\"\xa2\x01\n" +
+	"\x06config\x18\x04 \x01(\fR\x06config\x12\x14\n" +
+	"\x05scope\x18\x05 \x01(\tR\x05scope\x12#\n" +
+	"\rinspect_quota\x18\x06 \x01(\x04R\finspectQuota\"\xa2\x01\n" +
 	"\bEvidence\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1a\n" +
 	"\breporter\x18\x02 \x01(\tR\breporter\x12\x1a\n" +

@@ -42,8 +42,8 @@ func newDeliveryState() deliveryState {
 
 // deliverer is the part of a Server that answers subscriptions.
 type deliverer struct {
-	subscribers   []*Session
-	deliveryTimer timing.Timer
+	subscribers, viewSubscribers []*Session
+	deliveryTimer                timing.Timer
 	// isDelivering gives one task the use of tail. mustRepeat reports an input since that task read the subscribers.
 	isDelivering, mustRepeat bool
 	tail                     tail
@@ -61,7 +61,7 @@ type dueDelivery struct {
 func (s *Server) HandleCertificate() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.subscribers) > 0 {
+	if len(s.subscribers)+len(s.viewSubscribers) > 0 {
 		s.deliveryTimer.Arm(s.options.Scheduler.GetTime())
 	}
 }
@@ -97,17 +97,28 @@ func (s *Server) deliverEntries() {
 		for _, session := range s.subscribers {
 			lowestStart = min(lowestStart, session.subscription.Start)
 		}
+		hasSubscribers, hasViewSubscribers := len(s.subscribers) > 0, len(s.viewSubscribers) > 0
 		s.mutex.Unlock()
-		s.logReadError(s.tail.extend(s.options.Context, s.options.Chain, view.Certificate, lowestStart))
-		s.mutex.Lock()
-		deliveries := s.takeDueDeliveries(view)
-		s.mutex.Unlock()
-		for _, due := range deliveries {
-			s.sendDelivery(due)
+		if hasSubscribers {
+			s.deliverChain(view, lowestStart)
+		}
+		if hasViewSubscribers {
+			s.deliverViews(view)
 		}
 		s.mutex.Lock()
 	}
 	s.isDelivering = false
+}
+
+// deliverChain answers the subscriptions to the whole chain, of which the earliest starts at lowestStart.
+func (s *Server) deliverChain(view View, lowestStart uint64) {
+	s.logReadError(s.tail.extend(s.options.Context, s.options.Chain, view.Certificate, lowestStart))
+	s.mutex.Lock()
+	deliveries := s.takeDueDeliveries(view)
+	s.mutex.Unlock()
+	for _, due := range deliveries {
+		s.sendDelivery(due)
+	}
 }
 
 func (s *Server) logReadError(err error) {
@@ -154,12 +165,12 @@ func (s *Server) isDeliveryDue(now time.Time, session *Session) bool {
 	return true
 }
 
-// takeSegments returns the segments of the delivery that is due for session. A removed participant gets none, because
-// only a fetch ends at its last slot.
+// takeSegments returns the segments of the delivery that is due for session. A removed or converted participant gets
+// none, because only a fetch ends at its last slot.
 func (s *Server) takeSegments(now time.Time, view View, session *Session) []*segment {
 	company, start := session.company, session.subscription.Start
 	segments, byteCount := s.tail.selectSegments(start, session.epoch, session.window.maxBytes)
-	if len(segments) == 0 || isRemoved(view.Keyring.Config, company.name) ||
+	if len(segments) == 0 || !followsChain(view.Keyring.Config, company.name) ||
 		start < company.deliveredSize && !company.repeatedBytes.AllowN(now, byteCount) {
 		return nil
 	}

@@ -2,16 +2,12 @@ package relay
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -30,8 +26,6 @@ const (
 	minFreeEntryCount = 128
 )
 
-var errSlotEnded = errors.New("the slot has ended")
-
 // A fetch is repeated if it starts before an entry that its company has been sent. The two classes have equal shares of
 // the rate, so any number of companies that repeat their fetches leave half of it to those that catch up.
 const (
@@ -41,7 +35,11 @@ const (
 )
 
 type queuedFetch struct {
+	// kind is that of the request, which is in FetchRequest, view or entry.
+	kind wire.Kind
 	wire.FetchRequest
+	view    viewSubscription
+	entry   wire.EntryRequest
 	session *Session
 	epoch   uint64
 	// class and isFree are set by takeFetch. A free fetch is charged to fetchState.freeEntryCount, and to no rate.
@@ -70,11 +68,14 @@ func (c *company) accrueFreeEntries(view View) {
 }
 
 // hasFreeFetch ignores the class, because a company that fetches from several voters asks each out of order.
-func (c *company) hasFreeFetch() bool { return !c.isReading && c.freeEntryCount >= minFreeEntryCount }
+func (c *company) hasFreeFetch() bool {
+	return !c.isReading && c.freeEntryCount >= minFreeEntryCount && c.fetches[0].kind == wire.KindFetchRequest
+}
 
 // getFetchClass returns the class of the company's next fetch.
 func (c *company) getFetchClass() int {
-	if c.fetches[0].Start < c.deliveredSize {
+	if next := &c.fetches[0]; next.kind == wire.KindFetchRequest && next.Start < c.deliveredSize ||
+		next.kind == wire.KindViewSubscription && c.isRepeated(next.view.Request) {
 		return repeatedClass
 	}
 	return advancingClass
@@ -92,8 +93,8 @@ type fetchQueue struct {
 	repeatedExcessBytes int
 	// paidTime is when the rate of all fetches has covered the responses so far.
 	paidTime time.Time
-	// removalEnds caches findRemovalEnd by the version of the row.
-	removalEnds sync.Map
+	// slotEnds caches findSlotEnd.
+	slotEnds sync.Map
 }
 
 func (s *Session) receiveFetchRequest(view View, message wire.Message) error {
@@ -101,7 +102,7 @@ func (s *Session) receiveFetchRequest(view View, message wire.Message) error {
 	if err != nil {
 		return err
 	}
-	fetch := queuedFetch{FetchRequest: request, session: s, epoch: message.Epoch}
+	fetch := queuedFetch{kind: message.Kind, FetchRequest: request, session: s, epoch: message.Epoch}
 	if request.TreeSize > view.Certificate.Size || !s.server.enqueueFetch(fetch) {
 		fetch.respond(wire.FetchResponse{})
 	}
@@ -207,10 +208,19 @@ func (s *Server) serveFetch() {
 	if !found {
 		return
 	}
-	config := s.options.GetView().Keyring.Config
-	response, err := s.readEntries(config, fetch.session.company.name, fetch.FetchRequest)
-	s.logReadError(err)
-	byteCount := fetchOverheadBytes + fetch.respond(response)
+	var response wire.FetchResponse
+	byteCount := fetchOverheadBytes
+	switch fetch.kind {
+	case wire.KindViewSubscription:
+		byteCount += s.serveViewFetch(&fetch.view)
+	case wire.KindEntryRequest:
+		byteCount += s.serveEntryFetch(fetch)
+	default:
+		var err error
+		response, err = s.readEntries(s.options.GetView().Keyring.Config, fetch.session.company.name, fetch.FetchRequest)
+		s.logReadError(err)
+		byteCount += fetch.respond(response)
+	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -227,44 +237,4 @@ func (s *Server) serveFetch() {
 	requester.deliveredSize = max(requester.deliveredSize, fetch.Start+uint64(len(response.Entries)))
 	s.readCount, requester.isReading = s.readCount-1, false
 	s.scheduleFetch()
-}
-
-// isRemoved reports whether the company called name was removed, as a participant or after its promotion.
-func isRemoved(config *consortium.Config, name string) bool { return config.GetAnyMember(name) == nil }
-
-// readEntries gives a removed company no entry after the slot in which it ceased to be a participant. If that was a
-// promotion, the voters' link serves the rest.
-func (s *Server) readEntries(
-	config *consortium.Config, name string, request wire.FetchRequest,
-) (wire.FetchResponse, error) {
-	if row := config.Participants.Find(name); isRemoved(config, name) && request.End > row.Version {
-		end, err := s.findRemovalEnd(row)
-		if request.End = min(request.End, end); err != nil || request.Start >= request.End {
-			return wire.FetchResponse{}, err
-		}
-	}
-	return agent.ReadFetchResponse(s.options.Context, s.options.Chain, request, wire.FullParticipantFetchBytes)
-}
-
-// findRemovalEnd returns the size of the chain after the slot that has last changed row. It returns 0 if that slot
-// has no certificate yet.
-func (s *Server) findRemovalEnd(row *consortium.Participant) (end uint64, err error) {
-	if cached, found := s.removalEnds.Load(row.Version); found {
-		return cached.(uint64), nil
-	}
-	if end = s.options.GetView().Certificate.Size; end <= row.Version {
-		return 0, nil
-	}
-	err = s.options.Chain.Read(s.options.Context, row.Version, end, func(index uint64, entry []byte) error {
-		if ledger.EntryKind(entry[0]) != ledger.KindSlotHeader {
-			return nil
-		}
-		end = index
-		return errSlotEnded
-	})
-	if err != nil && !errors.Is(err, errSlotEnded) {
-		return 0, err
-	}
-	s.removalEnds.Store(row.Version, end)
-	return end, nil
 }

@@ -1,6 +1,6 @@
 // Package relay serves participants on any node of a voter. It verifies their batches and forwards them to the
-// company's agent, and it delivers the certified entries of the shared chain. So the agent does no work for a
-// participant that only follows the chain, and little for one that floods.
+// company's agent, and it delivers the certified entries of the shared chain, or those of a participant's view. So the
+// agent does no work for a participant that only follows the chain, and little for one that floods.
 //
 // A Server is passive: it owns no goroutine, clock or socket. It holds no private data.
 package relay
@@ -21,6 +21,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -45,12 +46,16 @@ type View struct {
 	IsAbandoned bool
 }
 
-// Options configures a Server. Only the Fetch functions and the methods of Chain may block.
+// Options configures a Server. Only ReadViews, the Fetch functions and the methods of Chain may block.
 type Options struct {
 	// Context ends the reads of Chain.
 	Context context.Context
 	Chain   agent.Chain
-	GetView func() View
+	// ReadViews calls read with a reader of the view logs under certificate.
+	ReadViews func(ctx context.Context, certificate ledger.Certificate, read func(*viewlog.Reader) error) error
+	// RequestGapFill reports that a view member needs viewlog.FillGaps.
+	RequestGapFill func()
+	GetView        func() View
 	// Forward passes an encoded wire.Attachment to the company's agent. It may lose it.
 	Forward func(attachment []byte)
 	// FetchIdleSlot, unless nil, returns the Slot and the Time of the answer to the queries so far.
@@ -76,6 +81,7 @@ type company struct {
 	suspendedUntil time.Time
 	deliveryState
 	fetchState
+	viewState
 }
 
 // Session is one connection of a participant.
@@ -88,6 +94,9 @@ type Session struct {
 	epoch        uint64
 	isSubscribed bool
 	window       deliveryWindow
+	// viewSubscription is the unanswered one, or zero. nextIdleViewTime is zero before the first delivery of records.
+	viewSubscription viewSubscription
+	nextIdleViewTime time.Time
 	// hasHeldBatchQuery applies to the next heartbeat.
 	hasHeldBatchQuery bool
 }
@@ -137,7 +146,9 @@ func (s *Session) Close() {
 	server := s.server
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	server.subscribers = slices.DeleteFunc(server.subscribers, func(other *Session) bool { return other == s })
+	isSelf := func(other *Session) bool { return other == s }
+	server.subscribers = slices.DeleteFunc(server.subscribers, isSelf)
+	server.viewSubscribers = slices.DeleteFunc(server.viewSubscribers, isSelf)
 	delete(server.queries, s)
 	delete(server.deferredHeartbeats, s)
 }
@@ -210,6 +221,10 @@ func (s *Session) dispatch(view View, message wire.Message) error {
 		return s.receiveIdleQuery(message)
 	case wire.KindFetchRequest:
 		return s.receiveFetchRequest(view, message)
+	case wire.KindViewSubscription:
+		return s.receiveViewSubscription(message)
+	case wire.KindEntryRequest:
+		return s.receiveEntryRequest(message)
 	}
 	return nil
 }
@@ -257,6 +272,9 @@ func (s *Session) answerHeartbeat(view View, received receivedHeartbeat, message
 		(certificate.IsRecovery || certificate.Slot > received.CertifiedSlot) {
 		messages = append(messages,
 			wire.Message{Kind: wire.KindCertificate, Epoch: received.epoch, Body: ledger.AppendCertificate(nil, certificate)})
+	}
+	if config.Participants.Find(s.company.name).IsViewMember() {
+		messages = append(messages, wire.Message{Kind: wire.KindViewScope, Epoch: received.epoch})
 	}
 	s.send(messages...)
 }

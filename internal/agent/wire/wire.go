@@ -59,6 +59,12 @@ const (
 	KindIdleSlot        Kind = 21 // IdleSlot, to a participant
 	KindHeldBatchQuery  Kind = 22 // empty, from a participant; it precedes a Heartbeat
 	KindHeldBatch       Kind = 23 // HeldBatch, to a participant; it precedes the answer to that Heartbeat
+
+	KindViewSubscription Kind = 40 // ViewSubscription, from a view member
+	KindViewDelivery     Kind = 41 // ViewDelivery, to a view member
+	KindEntryRequest     Kind = 42 // EntryRequest, from a view member
+	KindEntryResponse    Kind = 43 // EntryResponse, to a view member
+	KindViewScope        Kind = 44 // empty, to a view member; it follows the answer to a Heartbeat
 )
 
 // Message is one element of a frame.

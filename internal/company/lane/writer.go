@@ -32,6 +32,8 @@ type Writer struct {
 	RejectedOffsets []uint64
 	// ObserveTransaction, unless nil, takes each entry of ExecuteTransactions with its final outcome.
 	ObserveTransaction func(index uint64, entry *ledger.Entry)
+	// HandleViewPart takes each appended entry that has a ledger.ViewPart, with its encoding.
+	HandleViewPart func(index uint64, part ledger.ViewPart, data []byte)
 
 	scope               contract.Scope
 	keyCursor           execution.KeyCursor
@@ -115,13 +117,25 @@ func (w *Writer) AppendEntry(entry *ledger.Entry) {
 		return
 	}
 	w.scratch = ledger.AppendEntry(w.scratch[:0], entry)
-	if index := w.Chain.Append(w.scratch); w.RecordIndex != nil {
+	index := w.Chain.Append(w.scratch)
+	if len(entry.ViewPart) > 0 {
+		w.HandleViewPart(index, entry.ViewPart, w.scratch)
+	}
+	if w.RecordIndex != nil {
 		if w.recordKeys = w.recordKeys[:0]; records.IsWrite(entry) {
 			w.recordKeys = w.Executor.AppendWrittenKeys(w.recordKeys)
 		}
 		w.RecordIndex.AddEntry(index, w.recordKeys)
 	}
 	w.unflushedEntryCount++
+}
+
+// AppendEncodedEntries appends shared entries that no transaction has caused.
+func (w *Writer) AppendEncodedEntries(entries [][]byte) {
+	for _, entry := range entries {
+		w.Chain.Append(entry)
+	}
+	w.unflushedEntryCount += len(entries)
 }
 
 // Err returns an error that wraps storage.ErrDamaged once a contract has found a corrupt row.

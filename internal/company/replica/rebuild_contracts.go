@@ -14,10 +14,15 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-var sharedKeyspaces = []byte{execution.RateLimitKeyPrefix, execution.SharedKeyPrefix, disclosureindex.Keyspace}
+// sharedKeyspaces are cleared before a replay of the shared chain, which leaves no gap in the index of the view logs.
+var sharedKeyspaces = []byte{
+	execution.RateLimitKeyPrefix, execution.SharedKeyPrefix, disclosureindex.Keyspace,
+	viewlog.PageKeyspace, viewlog.FilledKeyspace,
+}
 
 // chainReplay executes the chains of a rebuild again, in the order of the company ledger.
 type chainReplay struct {

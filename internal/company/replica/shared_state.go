@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -60,7 +61,7 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 	opened, err := sharedlane.Open(sharedlane.Options{
 		Company: r.options.Company, Genesis: r.options.Genesis, Contracts: r.options.Contracts,
 		CheckEngine: r.options.CheckEngine, Observer: r.options.SharedObserver,
-		HandleCapture: r.options.HandleCapture,
+		HandleCapture: r.options.HandleCapture, ViewPublisher: &viewlog.Publisher{},
 	}, target, position)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -33,6 +34,10 @@ func (c *Core) chargeCall(now time.Time, call *Call) error {
 			membership = "a non-voting member"
 		}
 		return fmt.Errorf("%w for shared writes: %s is %s in epoch %d", ErrUnavailable, company, membership, config.Epoch)
+	}
+	if company := c.progress.Company; call.scope == contract.Shared &&
+		c.progress.Keyring.Config.GetParticipant(company).HasViewScope() {
+		return fmt.Errorf("%w for shared writes: %w", ErrUnavailable, consortium.NewViewScopeError(company))
 	}
 	backlog := &c.backlogs[call.scope]
 	// Admitted requests wait for the node's empty batches, whose refusal would only enlarge the backlog.

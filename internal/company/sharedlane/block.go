@@ -27,6 +27,9 @@ func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, erro
 	if err := cmp.Or(l.writer.State.Err(), l.writer.Err()); err != nil {
 		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
 	}
+	if err := l.closeViewLogs(checkpoint.Slot, data, result); err != nil {
+		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
+	}
 	if result.NextConfig != nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: result.NextConfig.Encode()})
 	}
@@ -40,7 +43,19 @@ func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, erro
 	return result, l.writer.Err()
 }
 
-// executeContents appends all entries of slot but the next configuration.
+// closeViewLogs appends the entries that follow the transactions of slot, whose block is data.
+func (l *Lane) closeViewLogs(slot uint64, data []byte, result *Result) error {
+	size := l.writer.Chain.GetSize()
+	if _, isRecovery := ledger.DecodeRecoveryBlock(data); isRecovery {
+		l.views.AddRecovery(slot, size, result.NextConfig)
+		return nil
+	}
+	entries, err := EndViewSlot(l.views, l.writer.Executor, slot, result.Time, size)
+	l.writer.AppendEncodedEntries(entries)
+	return err
+}
+
+// executeContents appends the header and the transactions of slot.
 func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64) (*Result, error) {
 	if encoded, isRecovery := ledger.DecodeRecoveryBlock(data); isRecovery {
 		next, err := ExecuteRecovery(l.writer.Executor, l.position.Config, encoded, slot, l.writer.Chain.GetSize())
@@ -64,6 +79,7 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 	l.writer.Executor.StartBlock(batches, l.writer.State)
 
 	header.Batches = result.Batches
+	l.views.BeginSlot(l.writer.Chain.GetSize(), header, l.position.Config.Participants)
 	l.writer.AppendEntry(header)
 	for index := range batches {
 		l.executeBatch(&batches[index], result, lastAwaitedBatch)

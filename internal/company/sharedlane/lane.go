@@ -18,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -38,6 +39,8 @@ type Options struct {
 	HandleCapture func(*Capture)
 	// ObserveParticipants, unless nil, takes the participant table after each slot.
 	ObserveParticipants func(*consortium.Participants)
+	// ViewPublisher, unless nil, gets the heads of the view logs.
+	ViewPublisher *viewlog.Publisher
 }
 
 // Lane is one node's shared chain and shared state. Methods that change it need the write lock, and the
@@ -47,6 +50,7 @@ type Lane struct {
 	id       consortium.ID
 	writer   *lane.Writer
 	writes   *writeTracker
+	views    *viewlog.Logs
 	position Position
 	// supportErr is set while position.Config activates a contract that the node lacks.
 	supportErr error
@@ -72,6 +76,10 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 		writer: lane.NewWriter(contract.Shared, target, executor), lock: semaphore.NewWeighted(writerWeight),
 	}
 	l.writer.ObserveTransaction = l.indexDisclosures
+	// The rows of the logs bypass writes, because no transaction or query reads them.
+	l.views = viewlog.New(target.State,
+		viewlog.Options{ListPublicRanges: executor.ListPublicRanges, WritesPages: true, Publisher: options.ViewPublisher})
+	l.writer.HandleViewPart = l.views.AddTransaction
 	if position == nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: options.Genesis.Encode()})
 		position = new(ComputeGenesisPosition(options.Genesis))
@@ -81,6 +89,11 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 	}
 	l.position = *position
 	writes.openSlot = position.Checkpoint.Slot
+	if position.Config.Participants != nil {
+		if err := l.views.Load(position.Checkpoint.Slot); err != nil {
+			return nil, err
+		}
+	}
 	return l, l.startEpoch(position.Config)
 }
 

@@ -23,6 +23,9 @@ type Replayer struct {
 	// batchEnds holds the size of the chain after each batch of the slot.
 	batchEnds []uint64
 	replay    execution.SharedReplay
+	// closingEntries are those that the slot still needs, once hasEndedViewSlot is set.
+	closingEntries   [][]byte
+	hasEndedViewSlot bool
 }
 
 // NewReplayer returns a Replayer of target, whose chain ends at end. Once it has replayed the whole chain, its Lane
@@ -67,6 +70,14 @@ func (r *Replayer) replayEntry(data []byte) error {
 	if err != nil {
 		return err
 	}
+	if entry.Kind != ledger.KindShared {
+		if err := r.endViewSlot(); err != nil {
+			return err
+		}
+	}
+	if entry.Kind.IsViewBookkeeping() {
+		return r.replayClosingEntry(data)
+	}
 	index, executor := r.size, r.writer.Executor
 	endsEpoch := entry.Kind == ledger.KindConfiguration && executor.GetNextConfig() != nil
 	if entry.Kind != ledger.KindShared && !endsEpoch {
@@ -91,20 +102,23 @@ func (r *Replayer) replayEntry(data []byte) error {
 	case endsEpoch:
 		return r.endSlot()
 	case entry.Kind == ledger.KindSlotHeader:
-		r.isInSlot = true
+		r.isInSlot, r.hasEndedViewSlot = true, false
 		executor.BeginSlot(&entry)
+		r.views.BeginSlot(index, &entry, r.position.Config.Participants)
 		return nil
 	}
 	next, err := ExecuteRecovery(executor, r.position.Config, entry.Config, r.slot, index)
 	if err != nil {
 		return err
 	}
+	r.views.AddRecovery(r.slot, index, next)
 	return r.startEpoch(next)
 }
 
 func (r *Replayer) replayTransaction(index uint64, entry *ledger.Entry, data []byte) error {
 	r.writer.Executor.ChargeTransaction(entry)
 	r.indexDisclosures(index, entry)
+	r.views.AddTransaction(index, entry.ViewPart, data)
 	_, endsBatch := slices.BinarySearch(r.batchEnds, index+1)
 	mismatch := r.replay.AddEntry(index, entry, data, endsBatch)
 	if err := r.writer.Err(); err != nil || mismatch == nil {
@@ -116,6 +130,12 @@ func (r *Replayer) replayTransaction(index uint64, entry *ledger.Entry, data []b
 func (r *Replayer) endSlot() error {
 	if !r.isInSlot {
 		return nil
+	}
+	if err := r.endViewSlot(); err != nil {
+		return err
+	}
+	if len(r.closingEntries) > 0 {
+		return fmt.Errorf("slot %d lacks %d entries for the view members", r.slot, len(r.closingEntries))
 	}
 	r.isInSlot = false
 	r.position.Checkpoint.Size = r.size

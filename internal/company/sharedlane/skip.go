@@ -104,7 +104,11 @@ func (l *Lane) OverwriteState(snapshot *SnapshotReader) error {
 			return err
 		}
 	}
-	return l.setPosition(&snapshot.Position)
+	previous := l.position
+	if err := l.setPosition(&snapshot.Position); err != nil {
+		return err
+	}
+	return l.loadViewsAfterSnapshot(previous)
 }
 
 // readRow sets key and value to the next row outside the container table. key is empty after the last.

@@ -64,6 +64,7 @@ func (l *Lane) loadTable(snapshot *SnapshotReader) error {
 // LoadSnapshot replaces a lane that has executed no block by the snapshot. frontier is the argument of
 // chain.Chain.SkipTo. It calls flush whenever the loaded rows fill the memory for unflushed ones.
 func (l *Lane) LoadSnapshot(snapshot *SnapshotReader, frontier []chain.Hash, flush func() error) error {
+	previous := l.position
 	l.position = snapshot.Position
 	checkpoint, store := l.position.Checkpoint, l.writer.State
 	if err := l.writer.Chain.SkipTo(checkpoint.Size, checkpoint.Root, frontier); err != nil {
@@ -74,7 +75,7 @@ func (l *Lane) LoadSnapshot(snapshot *SnapshotReader, frontier []chain.Hash, flu
 	var key, value []byte
 	for err == nil {
 		if key, err = snapshot.readItem(key); errors.Is(err, io.EOF) {
-			return l.startEpoch(l.position.Config)
+			return errors.Join(l.startEpoch(l.position.Config), l.loadViewsAfterSnapshot(previous))
 		} else if err == nil {
 			value, err = snapshot.readItem(value)
 		}

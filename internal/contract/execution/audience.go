@@ -125,7 +125,7 @@ func (a *audience) encodeRejection() ledger.ViewPart {
 }
 
 // KeyRange is the store keys from Start up to End.
-type KeyRange struct{ Start, End []byte }
+type KeyRange = struct{ Start, End []byte }
 
 func newPrefixRange(prefix []byte) KeyRange {
 	return KeyRange{prefix, contract.GetPrefixEnd(string(prefix))}

@@ -35,6 +35,8 @@ func (scriptContract) Apply(ctx *contract.Context, payload []byte) contract.Outc
 		switch command, argument, _ := strings.Cut(word, ":"); command {
 		case "put":
 			ctx.State.Put([]byte(argument), []byte(ctx.Origin))
+		case "fill":
+			ctx.State.Put([]byte(argument), make([]byte, contract.MaxViewRecordBytes))
 		case "delete":
 			ctx.State.Delete([]byte(argument))
 		case "member":
@@ -124,6 +126,7 @@ func TestEntryNamesItsAudienceAndOnlyTheAddedRows(t *testing.T) {
 		{"company0", "custom", "put:a delete:b", describedPart{
 			audience: ids{ledger.PublicLogID}, rows: map[string]string{"a": "company0", "b": "absent"},
 		}},
+		{"participant1", "custom", "fill:a", describedPart{audience: ids{5}}},
 		{"participant1", "custom", "put:a reject", describedPart{audience: ids{5}}},
 	} {
 		parts := executeScripts(t, audienceState{}, test.origin, test.contractName, test.script)

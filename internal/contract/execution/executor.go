@@ -203,9 +203,12 @@ func (e *Executor) execute(
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
 	} else if e.buffer.hasOversizedValue && entry.Outcome.IsCommitted() {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a value exceeds %d bytes", contract.MaxValueBytes)
-	} else if outcome := &entry.Outcome; len(payload)+len(outcome.Output)+len(outcome.Code)+len(outcome.Reason)+
-		len(entry.ViewPart) > maxEntryContentBytes {
+	} else if outcome := &entry.Outcome; len(payload)+len(outcome.Output)+len(outcome.Code)+len(outcome.Reason) >
+		maxEntryContentBytes {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "the payload and the outcome exceed an entry's 64 MiB")
+	} else if len(entry.ViewPart) > 0 && len(outcome.Output)+len(entry.ViewPart) > contract.MaxViewRecordBytes {
+		entry.Outcome = contract.Reject(contract.CodeMalformed,
+			"the output and the written rows exceed the %d bytes that view members receive", contract.MaxViewRecordBytes)
 	}
 	e.recordExecution(binding, entry)
 	if entry.Outcome.IsCommitted() {

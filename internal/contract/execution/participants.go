@@ -13,7 +13,12 @@ func (e *Executor) GetKeyring() *consortium.Keyring { return e.keyring }
 
 // ListChangedParticipants returns the rows that the transactions since BeginSlot have changed.
 func (e *Executor) ListChangedParticipants() []consortium.Participant {
-	return (*host)(e).GetNextParticipants().ListChangedRows(e.keyring.Config.Participants)
+	return e.GetNextParticipants().ListChangedRows(e.keyring.Config.Participants)
+}
+
+// GetNextParticipants returns the table of the next slot, as the transactions since BeginSlot have left it.
+func (e *Executor) GetNextParticipants() *consortium.Participants {
+	return (*host)(e).GetNextParticipants()
 }
 
 func (h *host) GetNextParticipants() *consortium.Participants {
@@ -24,7 +29,8 @@ func (h *host) SetNextParticipants(participants *consortium.Participants) {
 	h.pendingParticipants = participants
 }
 
-// applyChangedParticipants makes the slot's changes of rows apply to the next slot, and notes an admission in e.slot.
+// applyChangedParticipants makes the slot's changes of rows apply to the next slot, and notes in e.slot an admission
+// or a conversion to consortium.ScopeFull, either of which can need a snapshot.
 func (e *Executor) applyChangedParticipants() {
 	if e.nextParticipants == nil {
 		return
@@ -32,7 +38,8 @@ func (e *Executor) applyChangedParticipants() {
 	config := e.keyring.Config
 	e.slot.IsFirstAdmission = config.Participants == nil
 	e.slot.AdmitsParticipant = slices.ContainsFunc(e.ListChangedParticipants(), func(row consortium.Participant) bool {
-		return row.IsActive() && config.GetParticipant(row.Name) == nil
+		previous := config.GetParticipant(row.Name)
+		return row.IsActive() && (previous == nil || previous.HasViewScope() && !row.HasViewScope())
 	})
 	if e.nextConfig == nil {
 		e.keyring = e.keyring.WithParticipants(e.nextParticipants)

@@ -34,6 +34,7 @@ func (a *ledgerAPI) GetConfiguration(
 		for _, row := range config.Participants.ListRows() {
 			response.Participants = append(response.Participants, &nerovav1.Participant{
 				Name: row.Name, Status: string(row.Status), Version: row.Version, Config: row.EncodeMember(),
+				Scope: string(row.Scope), InspectQuota: uint64(row.InspectQuota),
 			})
 		}
 		progress := query.GetProgress()

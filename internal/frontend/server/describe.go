@@ -124,6 +124,8 @@ func describeStoredEntry(
 		described.Kind, described.Config = nerovav1.EntryKind_CONFIGURATION, entry.Config
 	case ledger.KindSlotHeader:
 		described.Kind, described.Slot = nerovav1.EntryKind_SLOT_HEADER, describeSlot(entry)
+	case ledger.KindTableChange, ledger.KindPublicImage, ledger.KindTrailer:
+		described.Kind = nerovav1.EntryKind_VIEW_LOGS
 	case ledger.KindOpening, ledger.KindLineage:
 		described.Kind = nerovav1.EntryKind_OPENING
 	case ledger.KindWeave:

@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -27,6 +28,7 @@ type sharedLane struct {
 	state            *state.Store
 	executor         *execution.Executor
 	replay           execution.SharedReplay
+	views            *viewlog.Logs
 	keyring          *consortium.Keyring
 	transactionCount uint64
 
@@ -62,6 +64,7 @@ func (a *auditor) newSharedLane(ctx context.Context, store *state.Store) *shared
 		replay: execution.SharedReplay{Executor: executor}, lastBatchNumbers: ledger.LastBatchNumbers{},
 		openedAnchors: map[uint64][]openedAnchor{}, displacedAnchors: map[ledger.Hash]uint64{}, anchoredGeneration: 1,
 		certificates: a.summary.Certificates,
+		views:        viewlog.New(store, viewlog.Options{ListPublicRanges: executor.ListPublicRanges}),
 	}
 }
 
@@ -148,10 +151,14 @@ func (l *sharedLane) checkSlot(ctx context.Context) error {
 	}
 	l.slot, l.sharedTime = header.Slot, header.Time
 	l.executor.BeginSlot(header)
+	l.views.BeginSlot(l.cursor.index, header, l.keyring.Config.Participants)
 	for _, batchHeader := range header.Batches {
 		if err := l.checkBatch(ctx, ledger.Batch{BatchHeader: batchHeader}); err != nil {
 			return err
 		}
+	}
+	if err := l.checkViewLogs(ctx); err != nil {
+		return err
 	}
 	next := l.executor.GetNextConfig()
 	if next != nil {
@@ -169,6 +176,17 @@ func (l *sharedLane) checkSlot(ctx context.Context) error {
 	return l.finishSlot(next)
 }
 
+// checkViewLogs checks the entries that follow the slot's transactions.
+func (l *sharedLane) checkViewLogs(ctx context.Context) error {
+	entries, err := sharedlane.EndViewSlot(l.views, l.executor, l.slot, l.sharedTime, l.cursor.readCount)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if err = l.cursor.readEntry(ctx); err == nil && !bytes.Equal(l.cursor.data, entries[index]) {
+			err = l.cursor.fail("it does not match the view logs that follow from slot %d", l.slot)
+		}
+	}
+	return err
+}
+
 // checkRecovery checks the slot of an offline recovery, whose certificate is the next one.
 func (l *sharedLane) checkRecovery(ctx context.Context) error {
 	if err := l.cursor.readKind(ctx, ledger.KindConfiguration); err != nil {
@@ -179,6 +197,7 @@ func (l *sharedLane) checkRecovery(ctx context.Context) error {
 	if err != nil {
 		return l.cursor.fail("%v", err)
 	}
+	l.views.AddRecovery(l.slot, l.cursor.index, next)
 	return l.finishSlot(next)
 }
 
@@ -248,6 +267,7 @@ func (l *sharedLane) checkBatch(ctx context.Context, batch ledger.Batch) error {
 		}
 		requestList = append(requestList, expected.RequestListPart...)
 		l.executor.ChargeTransaction(l.cursor.entry)
+		l.views.AddTransaction(l.cursor.index, l.cursor.entry.ViewPart, l.cursor.data)
 		endsBatch := offset+1 == batch.TransactionCount
 		if mismatch := l.replay.AddEntry(l.cursor.index, expected, l.cursor.data, endsBatch); mismatch != nil {
 			return newEntryViolation(storage.SharedChain, mismatch.Index, replayMismatchMessage)

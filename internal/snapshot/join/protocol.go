@@ -46,6 +46,8 @@ const (
 const (
 	statusSuccess = 0
 	statusFailure = 1
+	// statusViewScope refuses a company that may read only its own view.
+	statusViewScope = 2
 )
 
 type request struct {

@@ -3,6 +3,7 @@ package join
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,16 @@ func (s *Server) buildResponse(ctx context.Context, company string, message []by
 	// A request that this node passed on could come back to it, and wait for the budget that the first one holds.
 	ctx, cancel := context.WithTimeout(chain.WithoutRemotePrefix(ctx), requestTimeout)
 	defer cancel()
-	data, err := s.readRequested(ctx, company, message)
+	var data []byte
+	err := s.checkScope(company)
+	if err == nil {
+		data, err = s.readRequested(ctx, company, message)
+		// The data can be of a slot after a conversion that the first check has preceded.
+		err = cmp.Or(s.checkScope(company), err)
+	}
+	if errors.Is(err, errViewScope) {
+		return []byte{statusViewScope}
+	}
 	if err != nil {
 		// Other errors can name the company's files or its archive.
 		text := "it cannot serve that request"
@@ -91,7 +101,18 @@ func (s *Server) buildResponse(ctx context.Context, company string, message []by
 	return append([]byte{statusSuccess}, data...)
 }
 
-var errNoSnapshot = errors.New("it has no certified snapshot yet")
+var (
+	errNoSnapshot = errors.New("it has no certified snapshot yet")
+	errViewScope  = errors.New("it serves no snapshot or range to a company with the scope view")
+)
+
+func (s *Server) checkScope(company string) error {
+	progress, err := s.Replica.GetProgress()
+	if err == nil && progress.Keyring.Config.Participants.Find(company).HasViewScope() {
+		return errViewScope
+	}
+	return err
+}
 
 func (s *Server) readRequested(ctx context.Context, company string, message []byte) ([]byte, error) {
 	switch asked, err := decodeRequest(message); {

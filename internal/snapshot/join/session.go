@@ -99,10 +99,25 @@ func (s *session) exchangeMessages(ctx context.Context, company string, asked re
 	if err != nil {
 		return nil, err
 	}
+	if response[0] == statusViewScope {
+		return nil, errViewScope
+	}
 	if response[0] != statusSuccess {
 		return nil, fmt.Errorf("%.200q", response[1:])
 	}
 	return response[1:], nil
+}
+
+// countScopeRefusals returns the number of sources that errViewScope has failed in err, a result of fetchVerified.
+func countScopeRefusals(err error) (count int) {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		for _, failure := range joined.Unwrap() {
+			if errors.Is(failure, errViewScope) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // fetchRange returns the first entries of [start, end) in the tree of the given size and root.

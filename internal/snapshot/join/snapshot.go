@@ -28,6 +28,8 @@ const (
 // Downloader fetches the last certified snapshot.
 type Downloader struct {
 	Sources Sources
+	// Company is that of the node.
+	Company string
 	// Known is Genesis, or the configuration of a later epoch from a source that the operator trusts.
 	Genesis, Known *consortium.Config
 	Logger         *slog.Logger
@@ -105,6 +107,9 @@ func (d *Downloader) FetchRemovedCompanies(ctx context.Context) (names []string,
 func (d *Downloader) retryFetch(ctx context.Context, fetch func() error) error {
 	for previous := ""; ; {
 		err := fetch()
+		if countScopeRefusals(err) > d.Known.FaultCount {
+			return consortium.NewViewScopeError(d.Company)
+		}
 		if err == nil || !timing.Sleep(ctx, retryInterval) {
 			return err
 		}

@@ -38,6 +38,7 @@ func (p *process) getRelayServer() *relay.Server {
 			Context: context.Background(), Chain: replica.SharedChain{Replica: p.replica}, Forward: p.forwardAttachment,
 			GetView: func() relay.View { return p.relayView }, Scheduler: scheduler{p},
 			Logger: p.world.logger.With("node", p.name), FetchHeldBatches: p.fetchHeldBatches,
+			ReadViews: replica.SharedChain{Replica: p.replica}.ReadViews, RequestGapFill: func() {},
 		})
 	}
 	return p.relayServer

@@ -866,6 +866,7 @@ class Entry:
         "ACTIVATION",
         "ABANDONED_STATE",
         "REQUEST_IDS",
+        "VIEW_LOGS",
         "CHANGE",
     ] = "ENTRY_KIND_UNSPECIFIED"
     # The company that sent the transaction or owns the private chain.
@@ -1059,6 +1060,10 @@ class Participant:
     version: int = 0
     # Its keys and terms, in the format of a member of the genesis file.
     config: Document = b""
+    # "view" if it receives only the entries that concern it, from rule version 6 on. Empty if it receives all.
+    scope: str = ""
+    # The containers outside its view that it may inspect in a day. 0 means the default.
+    inspect_quota: int = 0
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)

@@ -12,6 +12,8 @@ from nerova.receipt._json import ProvenEntry
 from nerova.receipt._records_payload import RecordClause, decode_records_payload
 
 _SHARED_KINDS = ("configuration", "slot_header", "transaction")
+# The kinds that exist only while the consortium has view members. A transaction of kind 15 ends with its audience.
+_VIEW_KINDS = {12: "view_logs", 13: "view_logs", 15: "transaction", 16: "view_logs"}
 _EVIDENCE_VERSION = 1
 
 
@@ -41,7 +43,7 @@ class VerifiedEntry:
 
     position: str
     index: int
-    # "configuration", "slot_header" or "transaction".
+    # "configuration", "slot_header", "transaction" or "view_logs".
     kind: str
     data: bytes
     transaction: VerifiedTransaction | None
@@ -49,7 +51,8 @@ class VerifiedEntry:
 
 def decode_shared_entry(entry: ProvenEntry, position: str, consortium_id: bytes) -> VerifiedEntry:
     reader = Reader(entry.data)
-    kind = get_enum_name("shared entry kind", _SHARED_KINDS, reader.read_byte())
+    kind_byte = reader.read_byte()
+    kind = _VIEW_KINDS.get(kind_byte) or get_enum_name("shared entry kind", _SHARED_KINDS, kind_byte)
     if kind != "transaction":
         require_valid(entry.details_key is None, "details_key is set, but the entry is not a transaction")
         return VerifiedEntry(position, entry.index, kind, entry.data, None)
