@@ -44,3 +44,17 @@ It counts that apply sends no request. Three more tests add rebuilds, restores a
 - With a hung store, an increment read its row on the goroutine of the client's stream. The SDK took the 2 s of silence for a failed node, and a batch
   with an unanswered attempt cannot be divided, so its other writes waited for the whole outage. Increments of archived values had the same fault.
   Both now wait in the background, and after one timeout all reads of rows fail at once until a probe is answered.
+
+## Checkpoints for audits and rebuilds
+
+A rebuild takes the records from the entries since the export before the last, with their stored outcomes, and reads the request journal from there or from
+the start of the request window. It executes only the transactions of custom contracts. A lost *shared* state is still replayed from entry 0.
+
+| Where does a daily audit start? | Cost |
+|---|---|
+| At the node's export and a certified snapshot | The auditor keeps nothing, but asks the audited node for each old row that a condition reads. It could not verify those answers without a Merkle tree over the tables, and a revision would change that tree. |
+| At the end of its own last audit (chosen) | It trusts the node no more than a full audit does, and no revision affects it. The auditor's disk holds all records, as it did during a full audit. |
+
+The checkpoint is the state at the end of the private chain, before the slots that have no marker yet, because later private entries can read the earlier shared state.
+The states are compared on the records since the checkpoint, which the auditor collects in a second store. So a daily audit misses a row that a node has kept after its deletion, and
+damage to older rows; a full audit finds both. On the day after a merge of 64 or more exports, it leaves out the rows in that run, whose scan would take hours.

@@ -18,11 +18,11 @@ type auditSource struct {
 // ReadSummary first waits for the certificate of the acknowledged writes. A
 // company without a majority cannot commit it, and its ledger is then audited
 // with the previous certificate.
-func (s auditSource) ReadSummary(ctx context.Context) ([]byte, error) {
+func (s auditSource) ReadSummary(ctx context.Context, start uint64) ([]byte, error) {
 	waitContext, cancel := context.WithTimeout(ctx, service.CertificateTimeout)
 	defer cancel()
 	_ = s.service.WaitForCertificate(waitContext) // The query repeats any error but the timeout.
-	return s.QueryFunc.ReadSummary(ctx)
+	return s.QueryFunc.ReadSummary(ctx, start)
 }
 
 // newAuditHandler serves the auditSource to `nerova audit`.

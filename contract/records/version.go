@@ -28,6 +28,12 @@ func GetStoredVersion(state contract.Reader, key string) (StoredVersion, error) 
 	return stored, err
 }
 
+// GetRowIndex returns the private index of the entry that wrote a row of the state.
+func GetRowIndex(row []byte) uint64 {
+	version, _ := binary.Uvarint(row[min(1, len(row)):])
+	return StoredVersion(version).GetIndex()
+}
+
 func decodeStoredVersion(index uint64, output []byte) StoredVersion {
 	restoreCount, _ := binary.Uvarint(output)
 	return StoredVersion(restoreCount*ledger.GenerationStride + index)

@@ -27,12 +27,13 @@ const (
 )
 
 func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	var genesisPath, nodeName string
+	var genesisPath, nodeName, checkpointPath string
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Re-check a node's whole ledger: hashes, signatures, DAG links and the resulting state",
 		Long: "Download one node's ledger and check it on this machine. The state is rebuilt in a temporary directory\n" +
-			"(see TMPDIR), which needs as much space as the node's state.",
+			"(see TMPDIR), which needs as much space as the node's state, with its archived rows. With --checkpoint, that\n" +
+			"state stays, so that the next audit reads only the later entries.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options := audit.Options{
@@ -49,13 +50,18 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 			if options.Source, nodeName, err = flags.findAuditSource(command.Context(), nodeName); err != nil {
 				return err
 			}
-			if options.Directory, err = os.MkdirTemp("", "nerova-audit-"); err != nil {
-				return err
+			if options.Directory, options.KeepsCheckpoint = checkpointPath, checkpointPath != ""; !options.KeepsCheckpoint {
+				if options.Directory, err = os.MkdirTemp("", "nerova-audit-"); err != nil {
+					return err
+				}
+				defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
 			}
-			defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
 			report, err := audit.Run(command.Context(), options)
 			if _, isViolation := errors.AsType[*audit.Violation](err); isViolation {
 				return fmt.Errorf("the ledger of node %s FAILED the audit: %w", nodeName, err)
+			}
+			if errors.Is(err, audit.ErrOtherLedger) {
+				return fmt.Errorf("node %s: %w; to audit it from its start, give another --checkpoint directory", nodeName, err)
 			}
 			if err != nil {
 				return fmt.Errorf("the audit of node %s did not finish: %w", nodeName, err)
@@ -66,6 +72,8 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 		},
 	}
 	command.Flags().StringVar(&genesisPath, "genesis", "", "require the ledger to start from this genesis `FILE`")
+	command.Flags().StringVar(&checkpointPath, "checkpoint", "",
+		"start at the end of the last audit that passed with this `DIRECTORY`, and keep the state there")
 	command.Flags().StringVar(&nodeName, "node", "",
 		"audit the profile's node with this `NAME` (default: the first that serves)")
 	return command
@@ -127,6 +135,10 @@ func printAuditReport(output io.Writer, nodeName string, report *audit.Report, h
 	fmt.Fprintf(output, "batch signatures\t%d\n", report.BatchSignatureCount)
 	fmt.Fprintf(output, "DAG links\t%d weave markers, %d anchors\n", report.WeaveCount, report.AnchorCount)
 	fmt.Fprintf(output, "state rows\t%d\n", report.StateRowCount)
+	if report.PrivateStart > 0 {
+		fmt.Fprintf(output, "Earlier audits have checked the first %d private and %d shared entries, and their records.\n",
+			report.PrivateStart, report.SharedStart)
+	}
 	if report.UnopenedAnchorCount > 0 {
 		fmt.Fprintf(output, "%d anchors commit to private entries that a restore from backup did not recover.\n",
 			report.UnopenedAnchorCount)

@@ -26,7 +26,6 @@ var (
 
 // growingFigures are the known issues. Remove a figure here when it is fixed. Never add one for new code.
 var growingFigures = []string{
-	"row bytes g", // the recipient's own index of automatic disclosures
 	"file bytes ledger/current/private/catalog",
 	"file bytes ledger/current/shared/catalog",
 }

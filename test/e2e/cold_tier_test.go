@@ -21,6 +21,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/backup/continuous"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
@@ -223,4 +224,34 @@ func TestPromisesHoldWhileRowsAreExported(t *testing.T) {
 	c := startTestCluster(t, getFlagSpec(), useColdTier(createArchiveDirectory(t), ""))
 	c.checkHistory(history.Options{Faults: strings.Fields("kill-leader power-loss wipe-minority restore-old-disk")})
 	c.waitUntilRowsAreCold()
+}
+
+func TestAutomaticDisclosureIsFoundInTheColdTier(t *testing.T) {
+	t.Parallel()
+	directory := createArchiveDirectory(t)
+	spec := cluster.Spec{CompanyCount: 2, NodeCount: 1, RuleVersion: consortium.RuleVersion6}
+	c := startTestCluster(t, spec, useColdTier(directory, ""))
+	holder, sender := c.clients[c.Companies[0]], c.clients[c.Companies[1]]
+	c.commit(holder, client.Register(&client.Custody{Container: provedContainer}))
+	remark := c.commit(sender, client.Remark(&client.Custody{Container: provedContainer, Remark: "dent"}))[0]
+	request := &nerovav1.GetEntryRequest{Position: remark.Position}
+	request.MinimumPosition = clustertest.WaitForDisclosures(t, sender, remark.Position)
+	requireRemark := func() {
+		entry, err := holder.GetEntry(c.newContext(), request)
+		require.NoError(t, err)
+		require.Equal(t, "dent", entry.Transaction.GetRemark().GetRemark())
+	}
+	requireRemark()
+	c.waitUntilRowsAreCold()
+	requireRemark()
+
+	// Only the chain can supply the row now.
+	member := c.Companies[0].Nodes[0]
+	require.NoError(t, c.Stop(c.newContext(), member))
+	paths, err := filepath.Glob(filepath.Join(directory, "*", member.Company.Name, "cold"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(paths[0]))
+	require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "archive-cache")))
+	c.startAndWaitUntilVoting(member)
+	requireRemark()
 }

@@ -163,7 +163,7 @@ func (t *tieredRows) getPermanentBucket() uint64 {
 // visitAllRows visits the local and the cold rows of [start, end), which is within one keyspace. Only a restore may
 // call it, because it reads the archive.
 func (t *tieredRows) visitAllRows(ctx context.Context, start, end []byte, visit func(key, value []byte) bool) error {
-	return visitTieredRows(ctx, t.archived, &t.head, t.NewIterator(start, end), start, end, visit)
+	return visitTieredRows(ctx, t.archived, &t.head, t.NewIterator(start, end), start, end, 0, visit)
 }
 
 // hasColdRow reports whether the archive has a row of key. Only a restore may call it.
@@ -193,7 +193,7 @@ func visitDeclaredKeys(payload []byte, visit func(key []byte)) {
 func mayHaveColdID(head *cold.Head, key RequestKey, getBound func(*cold.Boundary) uint64) bool {
 	idTime, refusals := key.GetTime(), &head.Boundaries[cold.Refusals]
 	return idTime == 0 && getBound(&head.Boundaries[cold.RequestIDs]) > 0 ||
-		idTime <= refusals.LastTime && getBound(refusals) > 0
+		idTime <= refusals.LastKeyNumber && getBound(refusals) > 0
 }
 
 // attachRows makes Get use the cold rows of request, whose linked writes are linkedBody. It returns false if they may

@@ -557,8 +557,10 @@ func TestColdTierAnswersAsALocalStateDoes(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			m := newColdModel(t, seed, nil)
-			for range 5 {
+			for phase := range 5 {
 				m.runRounds(50)
+				m.advanceNode(m.nodes[0], len(m.log))
+				require.Equal(t, phase > 0, m.nodes[0].requireAuditPasses().PrivateStart > 0)
 				m.damageObject()
 				m.damageObject()
 				m.runRounds(3)

@@ -27,7 +27,7 @@ var ErrColdRowsTooLarge = errors.New("the archived records that the request read
 // readColdValue reads a row that the node's own state lacks.
 func readColdValue(ctx context.Context, store *cold.Store, head *cold.Head, key []byte) ([]byte, bool, error) {
 	source := findColdSource(key)
-	if source == nil || source.GetTime != nil && source.GetTime(key) > head.Boundaries[source.ID].LastTime {
+	if source == nil || source.GetKeyNumber != nil && source.GetKeyNumber(key) > head.Boundaries[source.ID].LastKeyNumber {
 		return nil, false, nil
 	}
 	reader, err := store.OpenReader(ctx, head, source.ID, 0)
@@ -37,21 +37,25 @@ func readColdValue(ctx context.Context, store *cold.Store, head *cold.Head, key 
 	return reader.ReadValue(ctx, key)
 }
 
-// visitTieredRows merges local, an iterator over [start, end) within one keyspace, with the cold rows of that range.
-// It closes local.
+// visitTieredRows merges local, an iterator over [start, end) within one keyspace, with the cold rows of that range. It
+// omits the rows below firstPosition that can be cold, and closes local.
 func visitTieredRows(
 	ctx context.Context, store *cold.Store, head *cold.Head, local *state.Iterator, start, end []byte,
-	visit func(key, value []byte) bool,
+	firstPosition uint64, visit func(key, value []byte) bool,
 ) (err error) {
 	var archived cold.Reader
 	for _, source := range [...]*cold.Source{&recordSource, &requestIDSource, &refusalSource} {
 		if bytes.Compare(start, source.EndKey) < 0 && bytes.Compare(source.StartKey, end) < 0 {
-			archived, err = store.OpenReader(ctx, head, source.ID, 0)
+			archived, err = store.OpenReader(ctx, head, source.ID, firstPosition)
 		}
+	}
+	isOmitted := func(key, value []byte) bool {
+		return isTombstone(key, value) ||
+			firstPosition > 0 && findColdSource(key) != nil && findColdSource(key).GetPosition(key, value) < firstPosition
 	}
 	if err == nil {
 		err = archived.VisitMergedRows(ctx, local, start, end,
-			func(key, value []byte) bool { return isTombstone(key, value) || visit(key, value) })
+			func(key, value []byte) bool { return isOmitted(key, value) || visit(key, value) })
 	}
 	return cmp.Or(local.Close(), err)
 }
@@ -78,6 +82,12 @@ type localRowReader struct{ query *Query }
 func (r localRowReader) Get(key []byte) ([]byte, bool) {
 	value, found := r.query.getLocalRow(contract.Private, key)
 	return value, found && !isTombstone(key, value)
+}
+
+// FindRecordScanStart returns the first private index from start on from which ScanContractState reads little more than
+// the later records.
+func (q *Query) FindRecordScanStart(start uint64) (uint64, error) {
+	return q.replica.storage.Cold.FindScanStart(q.ctx, q.getPublication().coldHead, cold.Records, start)
 }
 
 // CanStartColdTier reports whether the replica would apply the first cold.Head. It is safe for concurrent use.

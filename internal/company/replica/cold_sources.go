@@ -33,7 +33,7 @@ var (
 		StartKey: []byte{tableUndatedRequests}, EndKey: []byte{tableUndatedRequests + 1},
 	}
 	refusalSource = cold.Source{
-		ID: cold.Refusals, HasFilter: true, GetPosition: getRefusalNumber, GetTime: getRefusedIDTime,
+		ID: cold.Refusals, HasFilter: true, GetPosition: getRefusalNumber, GetKeyNumber: getRefusedIDTime,
 		StartKey: []byte{tableRefusals}, EndKey: []byte{tableRefusals + 1},
 	}
 )
@@ -45,6 +45,8 @@ func findColdSource(key []byte) *cold.Source {
 		return &requestIDSource
 	case key[0] == tableRefusals:
 		return &refusalSource
+	case bytes.HasPrefix(key, disclosureSource.StartKey):
+		return &disclosureSource
 	case isRecordKey(key):
 		return &recordSource
 	}
@@ -74,10 +76,7 @@ func convertTombstone(row table.Row, _ uint64) table.Row {
 	return row
 }
 
-func getRecordPosition(_, value []byte) uint64 {
-	version, _ := binary.Uvarint(value[min(1, len(value)):])
-	return records.StoredVersion(version).GetIndex()
-}
+func getRecordPosition(_, value []byte) uint64 { return records.GetRowIndex(value) }
 
 // getRequestIDPosition gives a position only to an id that never expires and has its outcome.
 func getRequestIDPosition(key, value []byte) uint64 {
@@ -123,7 +122,9 @@ func (r *Replica) NewColdMaintainer(opened *storage.Storage) *cold.Maintainer {
 	}
 	return &cold.Maintainer{
 		Store: opened.Cold, Tree: opened.State.GetTree(),
-		Sources: []cold.Source{recordRows, opened.RecordIndex.GetColdSource(), idRows, refusalRows},
+		Sources: []cold.Source{
+			recordRows, opened.RecordIndex.GetColdSource(), idRows, refusalRows, exporter.getDisclosureSource(),
+		},
 	}
 }
 
@@ -135,16 +136,17 @@ func getFlushedPrivateSize(version *lsm.Version, _ uint64) (uint64, error) {
 	return manifest.Marks[storage.PrivateChain].GetSize(), nil
 }
 
-func (e coldExporter) decodeFlush(stored *lsm.Manifest) (*storedMetadata, error) {
+func (e coldExporter) decodeFlush(stored *lsm.Manifest) (*storedMetadata, []*chain.Mark, error) {
 	manifest, err := storage.NewManifest(stored)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return e.decoder.decodeMetadata(manifest.Metadata[storage.PrivateChain])
+	flushed, err := e.decoder.decodeMetadata(manifest.Metadata[storage.PrivateChain])
+	return flushed, manifest.Marks[:], err
 }
 
 func (e coldExporter) getFlushedRefusalCount(version *lsm.Version, _ uint64) (uint64, error) {
-	flushed, err := e.decodeFlush(version.Manifest)
+	flushed, _, err := e.decodeFlush(version.Manifest)
 	if err != nil {
 		return 0, err
 	}
@@ -173,7 +175,7 @@ func deriveRecordRows(
 func (e coldExporter) deriveJournalRows(
 	ctx context.Context, source *cold.Source, firstIndex, start, end uint64, put func(key, value []byte) error,
 ) error {
-	flushed, err := e.decodeFlush(e.storage.State.GetTree().GetManifest())
+	flushed, _, err := e.decodeFlush(e.storage.State.GetTree().GetManifest())
 	if err != nil {
 		return err
 	}

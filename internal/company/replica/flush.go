@@ -120,7 +120,7 @@ func (r *Replica) BeginFlush() (commit func() error) {
 	metadata := r.encodeMetadata(&files)
 	flushes = append(flushes, r.writer.BeginFlush(metadata, files.ListAttachments(r.writer.State)...))
 	r.unflushed = unflushedLog{}
-	index, archived, head := r.appliedIndex, r.storage.Cold, r.storage.Cold.GetHead()
+	index, archived, head := r.appliedIndex, r.storage.Cold, new(r.cold.head)
 	return func() error {
 		if err := storage.CommitFlushes(flushes...); err != nil {
 			return err

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -62,6 +63,8 @@ type harness struct {
 	// injector, unless nil, sees the file operations from the next open on.
 	injector    errorfs.Injector
 	coldOptions cold.Options
+	// auditFS has the checkpoint of the last audit, or is nil.
+	auditFS vfs.FS
 }
 
 func newHarness(t *testing.T, customContracts ...contract.Contract) *harness {
@@ -164,11 +167,23 @@ func (h *harness) apply(records ...[]byte) (merged replica.Output) {
 	return merged
 }
 
-func (h *harness) requireAuditPasses() {
-	_, err := audit.Run(h.Context(), audit.Options{
+// requireAuditPasses also requires the same report from an audit that starts at the end of the previous call.
+func (h *harness) requireAuditPasses() (resumed audit.Report) {
+	options := audit.Options{
 		Source: audit.QueryFunc(h.replica.Query), Contracts: h.newRegistry(), FS: vfs.NewMem(), Directory: "audit",
-	})
+	}
+	expected, err := audit.Run(h.Context(), options)
 	require.NoError(h, err)
+	options.FS, options.KeepsCheckpoint = cmp.Or[vfs.FS](h.auditFS, vfs.NewMem()), true
+	if resumed, err = audit.Run(h.Context(), options); errors.Is(err, audit.ErrOtherLedger) {
+		options.FS = vfs.NewMem()
+		resumed, err = audit.Run(h.Context(), options)
+	}
+	require.NoError(h, err)
+	h.auditFS, expected.StateRowCount = options.FS, resumed.StateRowCount
+	expected.PrivateStart, expected.SharedStart = resumed.PrivateStart, resumed.SharedStart
+	require.Equal(h, expected, resumed)
+	return resumed
 }
 
 // advanceTime moves both clocks of the leader, and applies an empty entry each minute.

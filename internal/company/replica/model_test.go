@@ -252,12 +252,12 @@ func runModel(t *testing.T, seed uint64) {
 	readers.Wait()
 	require.NoError(t, readErr)
 
-	expectedSummary, err := audit.QueryFunc(m.replica.Query).ReadSummary(t.Context())
+	expectedSummary, err := audit.QueryFunc(m.replica.Query).ReadSummary(t.Context(), 0)
 	require.NoError(t, err)
 	for _, checked := range []*harness{m.harness, queried, crashing} {
 		require.NoError(t, checked.replica.DrainSharedLane())
 		checked.requireAuditPasses()
-		summary, err := audit.QueryFunc(checked.replica.Query).ReadSummary(t.Context())
+		summary, err := audit.QueryFunc(checked.replica.Query).ReadSummary(t.Context(), 0)
 		require.NoError(t, err)
 		require.Equal(t, expectedSummary, summary)
 		require.Equal(t, m.replica.GetStateDigest(), checked.replica.GetStateDigest())

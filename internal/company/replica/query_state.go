@@ -84,9 +84,6 @@ func (q *Query) GetCommitmentState() contract.Reader {
 	return execution.Registry(nil).NewReader(rowReader{q, contract.Shared}, commitment.Name)
 }
 
-// GetDisclosureIndex returns the rows of package disclosureindex.
-func (q *Query) GetDisclosureIndex() contract.Reader { return rowReader{q, contract.Shared} }
-
 // GetScan returns the scanner of the state of the contract called name. Its
 // keys and values are valid only during a visit.
 func (q *Query) GetScan(name string) contract.ScanFunc {
@@ -96,18 +93,18 @@ func (q *Query) GetScan(name string) contract.ScanFunc {
 		if end == nil {
 			upperBound[len(prefix)-1]++
 		}
-		return q.scanRows(slices.Concat(prefix, start), upperBound, func(key, value []byte) bool {
+		return q.scanRows(slices.Concat(prefix, start), upperBound, 0, func(key, value []byte) bool {
 			return visit(key[len(prefix):], value)
 		})
 	}
 }
 
 // ScanContractState visits every row that executing the chains writes, the contracts' and their rate limits',
-// in key order, and then the container table. The query must read a View of both scopes. Keys and values are
-// valid only during a visit.
-func (q *Query) ScanContractState(visit func(key, value []byte)) error {
+// in key order, and then the container table. It omits the records that were last written before the private index
+// firstRecordIndex. The query must read a View of both scopes. Keys and values are valid only during a visit.
+func (q *Query) ScanContractState(firstRecordIndex uint64, visit func(key, value []byte)) error {
 	for _, prefix := range []byte{execution.RateLimitKeyPrefix, execution.PrivateKeyPrefix, execution.SharedKeyPrefix} {
-		err := q.scanRows([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
+		err := q.scanRows([]byte{prefix}, []byte{prefix + 1}, firstRecordIndex, func(key, value []byte) bool {
 			visit(key, value)
 			return true
 		})
@@ -121,7 +118,7 @@ func (q *Query) ScanContractState(visit func(key, value []byte)) error {
 	return q.view.lanes[contract.Shared].VisitResidentRows(visit)
 }
 
-func (q *Query) scanRows(start, end []byte, visit func(key, value []byte) bool) error {
+func (q *Query) scanRows(start, end []byte, firstRecordIndex uint64, visit func(key, value []byte) bool) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -138,8 +135,8 @@ func (q *Query) scanRows(start, end []byte, visit func(key, value []byte) bool) 
 		return q.err
 	}
 	q.unlockLane()
-	local := rows.NewIterator(start, end)
-	return visitTieredRows(q.ctx, q.replica.storage.Cold, view.published.coldHead, local, start, end, visit)
+	local, head := rows.NewIterator(start, end), view.published.coldHead
+	return visitTieredRows(q.ctx, q.replica.storage.Cold, head, local, start, end, firstRecordIndex, visit)
 }
 
 // RecaptureTable calls sharedlane.Lane.RecaptureTable.

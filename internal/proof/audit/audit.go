@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,9 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
@@ -34,11 +37,14 @@ type Options struct {
 	// FS and Directory name an empty directory for the rebuilt state.
 	FS        vfs.FS
 	Directory string
+	// KeepsCheckpoint leaves the state of a passed audit in Directory, and starts from the one that is there.
+	KeepsCheckpoint bool
 	// OnProgress, if set, is called for each page with the entries checked so far. Calls do not overlap.
 	OnProgress func(checkedCount, totalCount uint64)
 }
 
-// Report counts what an audit has checked. Generation is the number of restores in the private chain, plus 1.
+// Report counts what an audit has checked. Generation is the number of restores in the private chain, plus 1. The
+// counts include those of the audits before a checkpoint, except for StateRowCount.
 type Report struct {
 	Consortium          string `json:"consortium"`
 	Company             string `json:"company"`
@@ -55,6 +61,9 @@ type Report struct {
 	// lost, whose private entries are not in this ledger.
 	UnopenedAnchorCount uint64 `json:"unopened_anchor_count"`
 	StateRowCount       uint64 `json:"state_row_count"`
+	// PrivateStart and SharedStart are the sizes of the chains at the checkpoint from which the audit has started.
+	PrivateStart uint64 `json:"private_start,omitempty"`
+	SharedStart  uint64 `json:"shared_start,omitempty"`
 	// AbandonedWeaveCount counts the markers of shared entries that an offline recovery has abandoned. Their roots and
 	// the rows that private transactions have read from them cannot be checked.
 	AbandonedWeaveCount uint64 `json:"abandoned_weave_count,omitempty"`
@@ -75,6 +84,9 @@ type auditor struct {
 	summary     *Summary
 	report      Report
 	pageWorkers sync.WaitGroup
+	// startTrees holds the entries of each chain that an earlier audit has checked.
+	startTrees            [len(storage.ChainIDs)]*chain.Tree
+	isCheckpointCommitted bool
 
 	progressMutex sync.Mutex
 	checkedCount  uint64
@@ -82,31 +94,75 @@ type auditor struct {
 
 // Run audits the ledger of a source up to its size at the start. The error is a
 // *Violation if the ledger fails a check.
-func Run(ctx context.Context, options Options) (report Report, err error) {
-	encoded, err := options.Source.ReadSummary(ctx)
-	if err != nil {
-		return report, err
-	}
+func Run(ctx context.Context, options Options) (_ Report, err error) {
 	a := &auditor{Options: options}
-	if a.summary, err = decodeSummary(encoded); err != nil {
-		return report, err
-	}
-	a.report = Report{Company: a.summary.Company, PrivateSize: a.summary.PrivateSize, SharedSize: a.summary.SharedSize}
-	stores, err := state.OpenLanes(options.FS, options.Directory, state.Options{}, len(storage.ChainIDs))
+	directory, finish, err := a.openStateDirectory()
 	if err != nil {
-		return report, err
+		return Report{}, err
+	}
+	defer func() { err = errors.Join(err, finish(err == nil)) }()
+	stores, err := state.OpenLanes(options.FS, directory, state.Options{}, len(storage.ChainIDs))
+	if err != nil {
+		return Report{}, err
 	}
 	defer func() { err = errors.Join(err, stores[0].Close()) }()
-	if err := sharedlane.LoadContainerTable(stores[storage.SharedChain], options.Contracts); err != nil {
-		return report, err
+	start, err := readCheckpoint(stores[storage.PrivateChain])
+	if err == nil {
+		err = a.readSummary(ctx, start)
 	}
+	if err == nil {
+		err = sharedlane.LoadContainerTable(stores[storage.SharedChain], options.Contracts)
+	}
+	if err == nil {
+		err = a.checkLedger(ctx, stores, start)
+	}
+	return a.report, err
+}
+
+// readSummary prepares an audit from start, which may be nil.
+func (a *auditor) readSummary(ctx context.Context, start *checkpoint) error {
+	var startIndex uint64
+	if start != nil {
+		startIndex, a.report = start.Private.Tree.Size, start.Report
+	}
+	encoded, err := a.Source.ReadSummary(ctx, startIndex)
+	if err == nil {
+		a.summary, err = decodeSummary(encoded, startIndex)
+	}
+	if err != nil {
+		return err
+	}
+	a.report.Company = a.summary.Company
+	a.report.PrivateSize, a.report.SharedSize = a.summary.PrivateSize, a.summary.SharedSize
+	if a.startTrees = [...]*chain.Tree{chain.NewTree(nil), chain.NewTree(nil)}; start == nil {
+		return nil
+	}
+	a.report.PrivateStart, a.report.SharedStart = startIndex, start.Shared.Tree.Size
+	for id, stored := range [...]treeCheckpoint{start.Private.Tree, start.Shared.Tree} {
+		if a.startTrees[id], err = chain.ResumeTree(stored.Size, stored.Root, stored.Frontier); err != nil {
+			return err
+		}
+	}
+	return start.checkIsContinuedBy(a.summary, a.Genesis)
+}
+
+func (a *auditor) checkLedger(ctx context.Context, stores []*state.Store, start *checkpoint) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer a.pageWorkers.Wait()
 	defer cancel()
 	shared := a.newSharedLane(ctx, stores[storage.SharedChain])
 	private := a.newPrivateLane(ctx, stores[storage.PrivateChain], shared)
-
-	if err = shared.checkGenesis(ctx); err == nil {
+	if start == nil {
+		err = shared.checkGenesis(ctx)
+	} else {
+		private.recentRecords, err = state.Open(a.FS, a.FS.PathJoin(a.Directory, workName, recentName), state.Options{})
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, private.recentRecords.Close()) }()
+		err = cmp.Or(shared.resume(&start.Shared), private.resume(&start.Private))
+	}
+	if err == nil {
 		err = private.checkChains(ctx)
 	}
 	if err == nil {
@@ -114,7 +170,8 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	a.report.TransactionCount = private.transactionCount + shared.transactionCount
 	// A failed local read would explain any violation.
-	return a.report, cmp.Or(stores[0].Err(), private.getReadError(), shared.signatures.waitForViolation(), err)
+	return cmp.Or(stores[0].Err(), private.recentRecords.Err(), private.getReadError(),
+		shared.signatures.waitForViolation(), err)
 }
 
 // addProgress counts a page whose entries are checked.
@@ -125,35 +182,41 @@ func (a *auditor) addProgress(entryCount int) {
 	a.progressMutex.Lock()
 	defer a.progressMutex.Unlock()
 	a.checkedCount += uint64(entryCount)
-	a.OnProgress(a.checkedCount, a.summary.PrivateSize+a.summary.SharedSize)
+	a.OnProgress(a.checkedCount, a.summary.PrivateSize+a.summary.SharedSize-a.report.PrivateStart-a.report.SharedStart)
 }
 
-func flushStateIfDue(store *state.Store) error {
-	if store.GetDirtyBytes() >= flushDirtyBytes {
+func (a *auditor) flushStateIfDue(store *state.Store) error {
+	if store.GetDirtyBytes() >= flushDirtyBytes && !a.isCheckpointCommitted {
 		return store.BeginFlush(nil).Commit()
 	}
 	return nil
 }
 
 // hashState hashes the rows of both lanes in key order, and then the resident ones.
-func hashState(private, shared *state.Store) (*stateHasher, error) {
+func (l *privateLane) hashState() (*stateHasher, error) {
 	hasher := newStateHasher()
-	hashRange := func(store *state.Store, start, end []byte) error {
+	hashRange := func(store *state.Store, start, end []byte, firstIndex uint64) error {
 		rows := store.NewIterator(start, end)
 		for rows.Next() {
-			hasher.addRow(rows.Key(), rows.Value())
+			if firstIndex == 0 || records.GetRowIndex(rows.Value()) >= firstIndex {
+				hasher.addRow(rows.Key(), rows.Value())
+			}
 		}
 		return rows.Close()
 	}
 	start, end := []byte{execution.PrivateKeyPrefix}, []byte{execution.PrivateKeyPrefix + 1}
+	recordEnd, shared := bytes.Clone(l.recordPrefix), l.shared.state
+	recordEnd[len(recordEnd)-1]++
 	view := shared.NewView()
 	defer view.Close()
-	return hasher, cmp.Or(hashRange(shared, nil, start), hashRange(private, start, end), hashRange(shared, end, nil),
-		view.VisitResidentRows(hasher.addRow))
+	return hasher, cmp.Or(
+		hashRange(shared, nil, start, 0), hashRange(l.state, start, l.recordPrefix, 0),
+		hashRange(l.recentRecords, l.recordPrefix, recordEnd, l.summary.FirstRecordIndex),
+		hashRange(l.state, recordEnd, end, 0), hashRange(shared, end, nil, 0), view.VisitResidentRows(hasher.addRow))
 }
 
 func (a *auditor) checkEnd(private *privateLane, shared *sharedLane) error {
-	hasher, err := hashState(private.state, shared.state)
+	hasher, err := private.hashState()
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type recordedSource struct {
 	pages   [2][]byte
 }
 
-func (s *recordedSource) ReadSummary(context.Context) ([]byte, error) { return s.summary, nil }
+func (s *recordedSource) ReadSummary(context.Context, uint64) ([]byte, error) { return s.summary, nil }
 
 func (s *recordedSource) ReadPage(_ context.Context, id storage.ChainID, start, _ uint64) ([]byte, error) {
 	if start > 0 {
@@ -72,7 +72,7 @@ func recordLedgers(t *testing.T) (privateOnly, complete *recordedSource) {
 }
 
 func recordSource(t *testing.T, live audit.Source) *recordedSource {
-	summary, err := live.ReadSummary(t.Context())
+	summary, err := live.ReadSummary(t.Context(), 0)
 	require.NoError(t, err)
 	recorded := &recordedSource{summary: summary}
 	for _, id := range storage.ChainIDs {

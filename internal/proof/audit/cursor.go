@@ -18,10 +18,11 @@ import (
 type cursor struct {
 	source Source
 	id     storage.ChainID
-	// size is the chain's size in the summary, and readCount the number of entries read.
-	size, readCount uint64
-	ranges          <-chan chan *page
-	pages           <-chan *page
+	// size is the chain's size in the summary, and readCount the number of entries read, of which an earlier audit has
+	// read firstIndex.
+	size, readCount, firstIndex uint64
+	ranges                      <-chan chan *page
+	pages                       <-chan *page
 	// page starts at pageStart, and follows previousPage.
 	page, previousPage *page
 	pageStart          uint64
@@ -43,13 +44,15 @@ type cursor struct {
 func (a *auditor) newCursor(
 	ctx context.Context, id storage.ChainID, size uint64, executor *execution.Executor, store *state.Store,
 ) *cursor {
+	first := a.startTrees[id].GetSize()
 	return &cursor{
-		source: a.Source, id: id, size: size, ranges: fetchPages(ctx, &a.pageWorkers, a.Source, id, size), page: &page{},
-		tree: chain.NewTree(nil), executor: executor, state: store, addProgress: a.addProgress,
+		source: a.Source, id: id, size: size, ranges: fetchPages(ctx, &a.pageWorkers, a.Source, id, first, size),
+		readCount: first, firstIndex: first, index: max(first, 1) - 1, page: &page{}, pageStart: first,
+		tree: a.startTrees[id], executor: executor, state: store, addProgress: a.addProgress,
 	}
 }
 
-func (c *cursor) isAtEnd() bool { return c.readCount == c.size }
+func (c *cursor) isAtEnd() bool { return c.readCount >= c.size }
 
 func (c *cursor) getRoot() ledger.Hash {
 	c.tree.AppendLeafHashes(c.page.leafHashes[c.tree.GetSize()-c.pageStart : c.readCount-c.pageStart])
@@ -90,7 +93,7 @@ func (c *cursor) receivePage(ctx context.Context) (err error) {
 	if c.page.err != nil {
 		return c.page.err
 	}
-	if c.readCount%rangeEntryCount == 0 {
+	if (c.readCount-c.firstIndex)%rangeEntryCount == 0 {
 		if c.pages, err = receiveValue(ctx, c.ranges); err != nil {
 			return err
 		}

@@ -18,8 +18,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
-// Path is the prefix of the node's audit endpoints: summary, and private and
-// shared with the parameters start and, optionally, end.
+// Path is the prefix of the node's audit endpoints: summary, private and shared. They take the parameter start, and the
+// last two optionally end.
 const Path = "/v1/audit/"
 
 // MaxConnectionCount is the number of concurrent requests of one audit.
@@ -60,7 +60,7 @@ func NewHandler(source Source) http.Handler {
 		end, endErr := strconv.ParseUint(cmp.Or(request.URL.Query().Get("end"), fmt.Sprint(uint64(chain.MaxSize))), 10, 64)
 		switch {
 		case name == "summary":
-			body, err = source.ReadSummary(request.Context())
+			body, err = source.ReadSummary(request.Context(), start) // An absent start is 0.
 		case position >= 0 && err == nil && endErr == nil:
 			body, err = source.ReadPage(request.Context(), storage.ChainIDs[position], start, max(start, end))
 		default:
@@ -88,8 +88,8 @@ type HTTPSource struct {
 }
 
 // ReadSummary implements Source.
-func (s *HTTPSource) ReadSummary(ctx context.Context) ([]byte, error) {
-	return s.getWithRetry(ctx, "summary")
+func (s *HTTPSource) ReadSummary(ctx context.Context, start uint64) ([]byte, error) {
+	return s.getWithRetry(ctx, fmt.Sprint("summary?start=", start))
 }
 
 // ReadPage implements Source.

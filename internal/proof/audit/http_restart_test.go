@@ -27,7 +27,7 @@ func TestHTTPSourceRepeatsARequestThatARestartHasCutOff(t *testing.T) {
 	}))
 	defer node.Close()
 	source := audit.HTTPSource{Client: node.Client(), URL: node.URL}
-	summary, err := source.ReadSummary(t.Context())
+	summary, err := source.ReadSummary(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, "summary", string(summary))
 }

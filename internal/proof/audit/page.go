@@ -30,14 +30,14 @@ type page struct {
 	err error
 }
 
-// fetchPages reads the first size entries of a chain on goroutines of workers, until ctx ends. The result yields
+// fetchPages reads the entries [first, size) of a chain on goroutines of workers, until ctx ends. The result yields
 // each range in order, and each of those its pages.
 func fetchPages(
-	ctx context.Context, workers *sync.WaitGroup, source Source, id storage.ChainID, size uint64,
+	ctx context.Context, workers *sync.WaitGroup, source Source, id storage.ChainID, first, size uint64,
 ) <-chan chan *page {
 	ranges := make(chan chan *page, rangeWorkerCount)
 	workers.Go(func() {
-		for start := uint64(0); start < size; start += rangeEntryCount {
+		for start := first; start < size; start += rangeEntryCount {
 			pages := make(chan *page)
 			if !sendValue(ctx, ranges, pages) {
 				return

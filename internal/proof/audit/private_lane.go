@@ -17,8 +17,11 @@ import (
 // waits for that only before it reads the shared lane's state or configuration.
 type privateLane struct {
 	*auditor
-	cursor           *cursor
-	state            *state.Store
+	cursor *cursor
+	state  *state.Store
+	// recentRecords has the records that this audit has written, under recordPrefix. It is state in a full audit.
+	recentRecords    *state.Store
+	recordPrefix     []byte
 	executor         *execution.Executor
 	transactionCount uint64
 	shared           *sharedLane
@@ -53,8 +56,27 @@ func (s privateState) Get(key []byte) ([]byte, bool) {
 	return s.lane.shared.state.Get(key)
 }
 
+// Put implements contract.State.
+func (s privateState) Put(key, value []byte) {
+	if s.Store.Put(key, value); s.lane.isRecentRecord(key) {
+		s.lane.recentRecords.Put(key, value)
+	}
+}
+
+// Delete implements contract.State.
+func (s privateState) Delete(key []byte) {
+	if s.Store.Delete(key); s.lane.isRecentRecord(key) {
+		s.lane.recentRecords.Delete(key)
+	}
+}
+
+func (l *privateLane) isRecentRecord(key []byte) bool {
+	return l.recentRecords != l.state && bytes.HasPrefix(key, l.recordPrefix)
+}
+
 func (a *auditor) newPrivateLane(ctx context.Context, store *state.Store, shared *sharedLane) *privateLane {
 	l := &privateLane{auditor: a, state: store, shared: shared, privateVersions: map[string]int{}}
+	l.recentRecords, l.recordPrefix = store, a.Contracts.GetKeyPrefix(records.Name)
 	l.executor = execution.NewExecutor(a.Contracts, privateState{store, l}, a.CheckEngine)
 	l.cursor = a.newCursor(ctx, storage.PrivateChain, a.summary.PrivateSize, l.executor, store)
 	l.executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
@@ -75,6 +97,9 @@ func (l *privateLane) checkChains(ctx context.Context) (err error) {
 	l.sharedTasks.start()
 	for err == nil && !l.cursor.isAtEnd() && !l.sharedTasks.hasFailed.Load() {
 		err = l.checkPrivateEntry(ctx)
+	}
+	if err == nil && l.KeepsCheckpoint && l.sharedTasks.waitUntilIdle() == nil {
+		err = l.commitCheckpoint() // Later private entries can precede the markers of the remaining slots.
 	}
 	if err == nil {
 		// The node may have executed slots whose marker is not committed yet.
@@ -115,7 +140,7 @@ func (l *privateLane) checkPrivateEntry(ctx context.Context) error {
 		if err := l.abandoned.LoadCheckpointRows(l.state, l.cursor.index, entry); err != nil {
 			return err
 		}
-		if err := flushStateIfDue(l.state); err != nil {
+		if err := l.flushStateIfDue(l.state); err != nil {
 			return err
 		}
 	case entry.Kind == ledger.KindRequestRows: // No transaction reads them.
@@ -224,5 +249,5 @@ func (l *privateLane) checkPrivateTransaction(expected *ledger.Entry) error {
 		return l.cursor.fail(replayMismatchMessage)
 	}
 	l.transactionCount++
-	return flushStateIfDue(l.state)
+	return cmp.Or(l.flushStateIfDue(l.state), l.flushStateIfDue(l.recentRecords))
 }

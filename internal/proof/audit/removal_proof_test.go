@@ -22,7 +22,7 @@ func TestRemovalProofCertifiesOnlyThePrefixOfASignedChain(t *testing.T) {
 	checkProof := func(certificate ledger.Certificate, first, last string) (provedSize uint64, err error) {
 		summary, err := decodeSummary((&Summary{RemovalProof: &agentlog.RemovalProof{
 			Certificate: certificate, Size: 2, Hashes: []chain.Hash{hashes[0], hashes[2]},
-		}}).encode())
+		}}).encode(0), 0)
 		require.NoError(t, err)
 		lane := &sharedLane{auditor: &auditor{summary: summary}, keyring: genesis.Keyring, cursor: &cursor{
 			readCount: 2, index: 1, data: []byte(last), tree: chain.NewTree(nil),

@@ -23,14 +23,15 @@ type openedAnchor struct {
 // sharedLane replays the shared chain, as far as the private chain's markers direct it.
 type sharedLane struct {
 	*auditor
-	cursor           *cursor
-	signatures       *signatureChecker
-	state            *state.Store
-	executor         *execution.Executor
-	replay           execution.SharedReplay
-	views            *viewlog.Logs
-	keyring          *consortium.Keyring
-	transactionCount uint64
+	cursor     *cursor
+	signatures *signatureChecker
+	state      *state.Store
+	executor   *execution.Executor
+	replay     execution.SharedReplay
+	views      *viewlog.Logs
+	// keyring is that of the next slot, and slotKeyring that of the last one.
+	keyring, slotKeyring *consortium.Keyring
+	transactionCount     uint64
 
 	slot             uint64
 	sharedTime       int64
@@ -117,7 +118,9 @@ func (l *sharedLane) checkGenesis(ctx context.Context) error {
 		return l.cursor.fail("it founds consortium %s, expected %s", id, l.Genesis.ComputeID())
 	}
 	l.report.Consortium, l.report.CertifiedSize = id.String(), 1
-	return l.startEpoch(id, genesis)
+	err = l.startEpoch(id, genesis)
+	l.slotKeyring = l.keyring
+	return err
 }
 
 func (l *sharedLane) startEpoch(id consortium.ID, config *consortium.Config) (err error) {
@@ -203,6 +206,7 @@ func (l *sharedLane) checkRecovery(ctx context.Context) error {
 
 // finishSlot checks the slot's certificates, and starts the epoch of next unless that is nil.
 func (l *sharedLane) finishSlot(next *consortium.Config) error {
+	l.slotKeyring = l.keyring
 	if err := l.checkRemovalProof(); err != nil {
 		return err
 	}
@@ -273,7 +277,7 @@ func (l *sharedLane) checkBatch(ctx context.Context, batch ledger.Batch) error {
 			return newEntryViolation(storage.SharedChain, mismatch.Index, replayMismatchMessage)
 		}
 		l.transactionCount++
-		if err := flushStateIfDue(l.state); err != nil {
+		if err := l.flushStateIfDue(l.state); err != nil {
 			return err
 		}
 	}

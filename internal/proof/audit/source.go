@@ -8,6 +8,8 @@
 // it. Each weave marker must match the shared chain's size and root, and each of the company's anchors its private
 // chain.
 //
+// An audit can keep its state as a checkpoint. The next one then reads only the later entries.
+//
 // Each chain is replayed on its own goroutine. The reported fault is the first in the order of the company ledger.
 package audit
 
@@ -36,8 +38,8 @@ const (
 
 // Source provides a node's ledger. Nothing that it returns is trusted.
 type Source interface {
-	// ReadSummary returns an encoded Summary.
-	ReadSummary(ctx context.Context) ([]byte, error)
+	// ReadSummary returns an encoded Summary for an audit that starts at the private index start.
+	ReadSummary(ctx context.Context, start uint64) ([]byte, error)
 	// ReadPage returns an encoded page of at least one of the entries from index start to before end.
 	ReadPage(ctx context.Context, id storage.ChainID, start, end uint64) ([]byte, error)
 }
@@ -53,17 +55,23 @@ type Summary struct {
 	Certificates []ledger.Certificate
 	// StateDigest is that of stateHasher.
 	StateDigest ledger.Hash
+	// The next two are encoded only for a start above 0. StartRoot is the private root at that size. StateDigest omits the
+	// records that were last written before FirstRecordIndex.
+	StartRoot        ledger.Hash
+	FirstRecordIndex uint64
 	// Rewinds is encoded only if there are any, or if RemovalProof follows.
 	Rewinds ledger.Rewinds
 	// RemovalProof is nil, and not encoded, unless it covers more entries than Certificates.
 	RemovalProof *agentlog.RemovalProof
 }
 
-func (s *Summary) encode() []byte {
+func (s *Summary) encode(start uint64) []byte {
 	buffer := codec.AppendUint(codec.AppendUint(codec.AppendString([]byte{formatVersion}, s.Company), s.PrivateSize),
 		s.SharedSize)
 	buffer = codec.AppendList(append(buffer, s.PrivateRoot[:]...), s.Certificates, ledger.AppendCertificate)
-	buffer = append(buffer, s.StateDigest[:]...)
+	if buffer = append(buffer, s.StateDigest[:]...); start > 0 {
+		buffer = codec.AppendUint(append(buffer, s.StartRoot[:]...), s.FirstRecordIndex)
+	}
 	switch {
 	case s.RemovalProof != nil:
 		return agentlog.AppendRemovalProof(ledger.AppendRewinds(buffer, s.Rewinds), s.RemovalProof)
@@ -73,13 +81,16 @@ func (s *Summary) encode() []byte {
 	return buffer
 }
 
-func decodeSummary(data []byte) (*Summary, error) {
+func decodeSummary(data []byte, start uint64) (*Summary, error) {
 	reader := codec.NewReader(data)
 	reader.ReadVersion("audit summary", formatVersion)
 	summary := &Summary{Company: reader.ReadString(), PrivateSize: reader.ReadUint(), SharedSize: reader.ReadUint()}
 	reader.ReadInto(summary.PrivateRoot[:])
 	summary.Certificates = codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
-	reader.ReadInto(summary.StateDigest[:])
+	if reader.ReadInto(summary.StateDigest[:]); start > 0 {
+		reader.ReadInto(summary.StartRoot[:])
+		summary.FirstRecordIndex = max(reader.ReadUint(), start)
+	}
 	if reader.Len() > 0 {
 		summary.Rewinds = ledger.ReadRewinds(reader)
 	}
@@ -110,8 +121,8 @@ func (h *stateHasher) computeDigest() ledger.Hash { return ledger.Hash(h.digest.
 // QueryFunc runs a query on a node's replica.
 type QueryFunc func(ctx context.Context, read func(*replica.Query) error) error
 
-// ReadSummary implements Source. It scans the whole state.
-func (run QueryFunc) ReadSummary(ctx context.Context) (encoded []byte, err error) {
+// ReadSummary implements Source. It scans the whole state, except for the records from before start.
+func (run QueryFunc) ReadSummary(ctx context.Context, start uint64) (encoded []byte, err error) {
 	err = run(ctx, func(query *replica.Query) error {
 		view, err := query.OpenAuditView()
 		if err != nil {
@@ -119,21 +130,25 @@ func (run QueryFunc) ReadSummary(ctx context.Context) (encoded []byte, err error
 		}
 		defer view.Close()
 		return query.ReadView(view, func(query *replica.Query) (err error) {
-			encoded, err = encodeSummary(ctx, query)
+			encoded, err = encodeSummary(ctx, query, start)
 			return err
 		})
 	})
 	return encoded, err
 }
 
-func encodeSummary(ctx context.Context, query *replica.Query) ([]byte, error) {
+func encodeSummary(ctx context.Context, query *replica.Query, start uint64) ([]byte, error) {
 	hasher, progress := newStateHasher(), query.GetProgress()
-	if err := query.ScanContractState(hasher.addRow); err != nil {
+	firstRecordIndex, err := query.FindRecordScanStart(start)
+	if err == nil {
+		err = query.ScanContractState(firstRecordIndex, hasher.addRow)
+	}
+	if err != nil {
 		return nil, err
 	}
 	summary := &Summary{
 		Company: progress.Company, PrivateSize: progress.PrivateSize, SharedSize: progress.GetSize(contract.Shared),
-		StateDigest: hasher.computeDigest(), Rewinds: progress.Rewinds,
+		StateDigest: hasher.computeDigest(), Rewinds: progress.Rewinds, FirstRecordIndex: firstRecordIndex,
 	}
 	if progress.Certificate.Slot > 0 {
 		summary.Certificates = append(slices.Clone(progress.EpochCertificates), progress.Certificate)
@@ -146,7 +161,10 @@ func encodeSummary(ctx context.Context, query *replica.Query) ([]byte, error) {
 	if err == nil {
 		summary.PrivateRoot, err = private.GetRootAt(ctx, size)
 	}
-	return summary.encode(), err
+	if err == nil && start > 0 && start <= size {
+		summary.StartRoot, err = private.GetRootAt(ctx, start)
+	}
+	return summary.encode(start), err
 }
 
 var errPageFull = errors.New("page is full")

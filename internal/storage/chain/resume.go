@@ -15,3 +15,11 @@ func ResumeTree(size uint64, root Hash, frontier []Hash) (*Tree, error) {
 	}
 	return &Tree{frontier: newFrontier(size, frontier)}, nil
 }
+
+// ListFrontier returns the argument with which ResumeTree continues t.
+func (t *Tree) ListFrontier() (hashes []Hash) {
+	for _, node := range splitRange(0, t.frontier.size) {
+		hashes = append(hashes, t.frontier.hashes[node.level])
+	}
+	return hashes
+}

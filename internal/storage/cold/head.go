@@ -28,9 +28,10 @@ const (
 	RecordHistories
 	RequestIDs
 	Refusals
+	Disclosures
 
 	// IndexCount can grow without a new format.
-	IndexCount = 4
+	IndexCount = 5
 )
 
 // Head is the part of the cold tier that the replicas store. It is immutable. The zero value is that of a company
@@ -53,8 +54,9 @@ type Boundary struct {
 	// End is the end of the last export, and PurgeLimit that of the one before. A request that was resolved just
 	// before an export therefore stays valid.
 	End, PurgeLimit uint64
-	// LastTime is the greatest result of Source.GetTime among the exported rows.
-	LastTime int64
+	// LastKeyNumber is the greatest result of Source.GetKeyNumber among the exported rows. A key with a greater one
+	// needs no lookup.
+	LastKeyNumber int64
 }
 
 // IsEnabled reports whether an export may follow, so that a deletion must leave a row with its position.
@@ -71,7 +73,7 @@ func AppendHead(buffer []byte, head *Head) []byte {
 	buffer = codec.AppendInt(binary.LittleEndian.AppendUint64(buffer, head.PreviousExportID), head.ExportTime)
 	buffer = codec.AppendList(buffer, head.Boundaries[:], func(buffer []byte, boundary Boundary) []byte {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, boundary.End), boundary.PurgeLimit)
-		return codec.AppendInt(buffer, boundary.LastTime)
+		return codec.AppendInt(buffer, boundary.LastKeyNumber)
 	})
 	return codec.AppendInt(appendObjectID(buffer, head.catalogID), head.catalogBytes)
 }
@@ -86,7 +88,7 @@ func ReadHead(reader *codec.Reader) *Head {
 	head := &Head{Sequence: reader.ReadUint(), ExportID: readID(), PreviousExportID: readID()}
 	head.ExportTime = reader.ReadInt()
 	copy(head.Boundaries[:], codec.ReadList(reader, IndexCount, func(reader *codec.Reader) Boundary {
-		return Boundary{End: reader.ReadUint(), PurgeLimit: reader.ReadUint(), LastTime: reader.ReadInt()}
+		return Boundary{End: reader.ReadUint(), PurgeLimit: reader.ReadUint(), LastKeyNumber: reader.ReadInt()}
 	}))
 	head.catalogID, head.catalogBytes = readObjectID(reader), reader.ReadInt()
 	return head

@@ -24,8 +24,8 @@ type Source struct {
 	HasFilter bool
 	// GetPosition returns the position of a local row. Without one, it returns math.MaxUint64, and the row stays local.
 	GetPosition func(key, value []byte) uint64
-	// GetTime, unless nil, determines Boundary.LastTime.
-	GetTime func(key []byte) int64
+	// GetKeyNumber, unless nil, returns a date or an index in a key, for Boundary.LastKeyNumber.
+	GetKeyNumber func(key []byte) int64
 	// GetEnd returns a position such that version has the rows from start to it, and later writes have at least that one.
 	GetEnd func(version *lsm.Version, start uint64) (uint64, error)
 	// ConvertRow, unless nil, returns the cold form of a row for a run that starts at the position start.
@@ -137,6 +137,9 @@ func (m *Maintainer) ExportRows(ctx context.Context, now time.Time) (*Head, erro
 func (m *Maintainer) exportIndex(ctx context.Context, source *Source, version *lsm.Version, next *catalog) error {
 	boundary, target := &next.head.Boundaries[source.ID], &next.indexes[source.ID]
 	start := boundary.End
+	if start == 0 {
+		*target = index{} // A restore can reset a boundary.
+	}
 	end, err := source.GetEnd(version, start)
 	if boundary.PurgeLimit = start; err != nil || end <= start {
 		return err
@@ -153,8 +156,8 @@ func (m *Maintainer) exportIndex(ctx context.Context, source *Source, version *l
 				return nil
 			}
 		}
-		if source.GetTime != nil {
-			boundary.LastTime = max(boundary.LastTime, source.GetTime(row.Key))
+		if source.GetKeyNumber != nil {
+			boundary.LastKeyNumber = max(boundary.LastKeyNumber, source.GetKeyNumber(row.Key))
 		}
 		return output.addRow(ctx, &row)
 	})
@@ -174,7 +177,7 @@ func (m *Maintainer) MergeRuns(ctx context.Context) (*Head, error) {
 		return nil, err
 	}
 	for _, source := range m.Sources {
-		if previous.indexes[source.ID].findMerge() >= 0 {
+		if previous.indexes[source.ID].findMerge() >= 0 && previous.head.Boundaries[source.ID].End > 0 {
 			return m.mergeNextTables(ctx, &source, previous.clone())
 		}
 	}

@@ -41,6 +41,17 @@ func (s *Store) OpenReader(ctx context.Context, head *Head, id IndexID, start ui
 	return Reader{store: s, runs: found.indexes[id].listRuns(start, end)}, nil
 }
 
+// FindScanStart returns the first position from start on from which a scan reads little more than the later rows.
+func (s *Store) FindScanStart(ctx context.Context, head *Head, id IndexID, start uint64) (uint64, error) {
+	reader, err := s.OpenReader(ctx, head, id, start)
+	for _, listed := range slices.Backward(reader.runs) {
+		if listed.start < start && listed.tier > 1 {
+			start = max(start, listed.end)
+		}
+	}
+	return start, err
+}
+
 // skipExcludedRuns returns the first of the reader's runs whose filter passes key, with all later runs.
 func (r Reader) skipExcludedRuns(ctx context.Context, key []byte) ([]run, error) {
 	for runIndex := range r.runs {

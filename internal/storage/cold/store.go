@@ -237,7 +237,7 @@ func (s *Store) loadCatalog(ctx context.Context, head *Head) (*catalog, error) {
 		return &catalog{head: head}, nil
 	}
 	for _, cached := range [...]*catalog{s.serving.Load(), s.loaded.Load()} {
-		if cached != nil && cached.head.catalogID == head.catalogID {
+		if cached != nil && *cached.head == *head {
 			return cached, nil
 		}
 	}
