@@ -24,6 +24,9 @@ type Audience interface {
 	// AddRow adds the row with key to the record, as the transaction leaves it: its value, or that it is absent. No write
 	// is added without it. Every member of the audience receives every row.
 	AddRow(key []byte)
+	// AddDerivedRow adds a row whose value differs from the state's, and which only the contract can apply to a view.
+	// AddRow must not get its key.
+	AddDerivedRow(key, value []byte)
 	// AddReference lets the audience fetch the earlier shared entry at index. The index must come from the contract's
 	// state: one from the payload would let the sender read any entry.
 	AddReference(index uint64)

@@ -152,6 +152,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [The history checker](history-checker.md)
 - [The age test](age-test.md)
 - [Custody state that depends only on the fleet](bounded-custody-state.md)
+- [Who receives a custody entry](custody-audience.md)
 - [The local cluster and fault injection](local-cluster.md)
 - [Rare test failures](flaky-tests.md)
 - [The fixes of releases 0.2.0 and 0.3.0](fixes-0.2-0.3.md)

@@ -40,3 +40,6 @@ An ordinary handoff reads none of these rows. In the age test, whose horizon is 
 
 The leader sent one request of at most about 480 disclosures, and waited for its outcome before the next. A disclosure thus waited for the round of the previous request, and for those of up to two more parts of its own scan.
 With rounds of one second that exceeds the 3 s for which a read waits. A voter now keeps up to 8 requests in flight, and scans again after 250 ms.
+
+With 600 remarks a second among four voters 150 ms apart, whose commit took 0.8 s, a disclosure followed after a median of 1.2-1.3 s with one request in flight, and 0.6-0.7 s with 8. The slowest took 1.9-2.5 s and 1.7-1.8 s
+(three alternating pairs, on four busy cores). The failure of the aged benchmark itself was not reproduced.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody/extension"
 	"github.com/nerova-freight/ledger/ledger"
@@ -31,6 +32,8 @@ type Correction struct {
 	earliestTime int64
 	// mayRestoreDeparture is Operation.MayRestoreDeparture of the proposal.
 	mayRestoreDeparture bool
+	// readerIDs is Operation.ReaderIDs of the proposal. They receive its answer too.
+	readerIDs []consortium.MemberID
 }
 
 // GetExpiry returns Expiry, or the earlier expiry that a correction of the shared time has set.
@@ -185,7 +188,7 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 		Index: e.Index, HandoffIndex: corrected.index, Container: e.container.Number, Proposer: e.Origin,
 		Counterparty: counterparty, Reverse: operation.Reverse, Expiry: e.Time + CorrectionLifetime.Milliseconds(),
 		event: operation.getPublicEvent(), earliestTime: operation.EarliestTime,
-		mayRestoreDeparture: operation.MayRestoreDeparture,
+		mayRestoreDeparture: operation.MayRestoreDeparture, readerIDs: operation.ReaderIDs,
 	}
 	correction.event.isUnknown = !e.isVersion2
 	e.storeCorrection(&correction)
@@ -331,6 +334,7 @@ func (e *execution) resolveCorrection() contract.Outcome {
 			e.getPosition(correction.Index), correction.Counterparty)
 	}
 	e.deleteCorrection(&correction)
+	e.proposalReaderIDs = correction.readerIDs
 	switch {
 	case isDecline:
 		return e.commit(ActionCorrectionDeclined)
@@ -423,8 +427,8 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	return e.commit(ActionReversed)
 }
 
-// encodeCorrection returns rowFormat1 and the fields in order. The last three are left out if the event is unknown,
-// and the last one if it is false.
+// encodeCorrection returns rowFormat1 and the fields in order. The last four are left out if the event is unknown,
+// and each of the last two if it and all after it are zero.
 func encodeCorrection(correction *Correction) []byte {
 	buffer := codec.AppendUint(codec.AppendUint([]byte{rowFormat1}, correction.Index), correction.HandoffIndex)
 	buffer = codec.AppendString(codec.AppendString(buffer, correction.Container), correction.Proposer)
@@ -434,8 +438,11 @@ func encodeCorrection(correction *Correction) []byte {
 		return buffer
 	}
 	buffer = codec.AppendInt(appendPublicEvent(buffer, correction.event), correction.earliestTime)
-	if correction.mayRestoreDeparture {
-		return codec.AppendBool(buffer, true)
+	if correction.mayRestoreDeparture || len(correction.readerIDs) > 0 {
+		buffer = codec.AppendBool(buffer, correction.mayRestoreDeparture)
+	}
+	if len(correction.readerIDs) > 0 {
+		buffer = appendReaderIDs(buffer, correction.readerIDs)
 	}
 	return buffer
 }
@@ -452,6 +459,9 @@ func decodeCorrection(value []byte) (Correction, error) {
 		correction.event = readPublicEvent(reader)
 		correction.earliestTime = reader.ReadInt()
 		correction.mayRestoreDeparture = reader.Len() > 0 && reader.ReadBool()
+	}
+	if reader.Len() > 0 {
+		correction.readerIDs = readReaderIDs(reader)
 	}
 	return correction, reader.Finish()
 }

@@ -40,6 +40,9 @@ func readQueuedIndex(element *codec.Reader) uint64 {
 
 // isQueuedForExpiry reports whether the open proposal at index is in the queue, and so of rule version 3 or later.
 func (e *execution) isQueuedForExpiry(index uint64) bool {
+	if e.isPrediction() && e.isVersion6 {
+		return true // A view lacks the queue, and the node sets IsDepartureChecked for an earlier proposal.
+	}
 	oldest := e.getExpiryQueue().OpenOldest()
 	return oldest != nil && readQueuedIndex(oldest) <= index
 }
@@ -47,7 +50,7 @@ func (e *execution) isQueuedForExpiry(index uint64) bool {
 // putEntryRow writes a row that describes the earlier entry at index. From rule version 6 on, it expires at the
 // horizon.
 func (e *execution) putEntryRow(index uint64, key, value []byte) {
-	if _, isPrediction := e.Host.(dryRunHost); e.isVersion6 && !isPrediction {
+	if e.isVersion6 && !e.isPrediction() {
 		if _, exists := e.State.Get(key); !exists {
 			horizon.AddRow(e.Context, index, key, func(expiredIndex uint64, expiredKey []byte) {
 				if suffix, isReceivedKey := bytes.CutPrefix(expiredKey, []byte(receivedKeysPrefix)); isReceivedKey {

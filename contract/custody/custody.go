@@ -47,6 +47,12 @@ type execution struct {
 	logHead               reportLogHead
 	// logsReport means that the operation's liveReport goes to the report log.
 	logsReport bool
+	// ignoresHolds is set for the request of an outsider, whose rejection would show a hold.
+	ignoresHolds bool
+	// disclosedParty is the recipient of the operation's PendingDisclosure with RoleParty.
+	disclosedParty string
+	// proposalReaderIDs are those of the proposed correction that the operation answers.
+	proposalReaderIDs []consortium.MemberID
 }
 
 // Apply executes an encoded Operation.
@@ -76,6 +82,14 @@ func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contr
 		return e.executeMemberOperation()
 	}
 	e.loadContainer(packedNumber, isStandard)
+	if e.Audience != nil {
+		return e.executeForAudience()
+	}
+	return e.executeOnContainer()
+}
+
+// executeOnContainer executes e.operation on the loaded container.
+func (e *execution) executeOnContainer() contract.Outcome {
 	previousVersion, previousHolder := e.container.Version, e.container.Holder
 	if outcome := e.checkConditions(); !outcome.IsCommitted() {
 		return outcome
@@ -88,11 +102,13 @@ func (e *execution) executeOperation(packedNumber uint64, isStandard bool) contr
 	if !readersOutcome.IsCommitted() && (!e.isVersion5 || e.container.isInTable) {
 		return readersOutcome
 	}
-	e.queueDisclosures(previousHolder)
-	e.updateReportLog()
-	e.linkEntry(previousVersion)
-	if outcome := e.storeContainer(); !outcome.IsCommitted() {
-		return outcome
+	if e.operation.Kind != KindInspect || !e.container.isInTable {
+		e.queueDisclosures(previousHolder)
+		e.updateReportLog()
+		e.linkEntry(previousVersion)
+		if outcome := e.storeContainer(); !outcome.IsCommitted() {
+			return outcome
+		}
 	}
 	if !readersOutcome.IsCommitted() {
 		return readersOutcome
@@ -116,6 +132,9 @@ func (e *execution) executeMemberOperation() (outcome contract.Outcome) {
 	}
 	if e.operation.IsRejectionExpected {
 		return e.rejectChangedReaders()
+	}
+	if e.Audience != nil {
+		e.addMemberRecord()
 	}
 	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
 }
@@ -157,7 +176,7 @@ func (e *execution) checkConditions() contract.Outcome {
 	case operation.Kind == KindRegister:
 	case operation.HasLostReference(e.Config):
 		return e.rejectLostReference()
-	case (operation.Kind == KindCarryOver || operation.Kind == KindDisclose) && container.LastIndex != 0:
+	case (operation.Kind.IsInternal() || operation.Kind == KindDisclose) && container.LastIndex != 0:
 	case container.Holder == "":
 		return contract.Reject(CodeUnknownContainer, "%s", DescribeUnknown(container.Number))
 	case operation.Deadline != 0 && e.Time > operation.Deadline:
@@ -200,6 +219,9 @@ func (e *execution) dispatch() contract.Outcome {
 	case KindCarryOver:
 		e.isOutsideHistory = true
 		return e.commit(ActionCarriedOver)
+	case KindInspect:
+		e.isOutsideHistory = true
+		return e.commit(ActionInspected)
 	case KindDisclose:
 		return e.disclose()
 	case KindExtension:

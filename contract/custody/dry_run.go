@@ -102,6 +102,11 @@ type dryRunHost struct {
 	projection *Projection
 }
 
+func (e *execution) isPrediction() bool {
+	_, isDryRun := e.Host.(dryRunHost)
+	return isDryRun
+}
+
 // predictsReversalProof reports whether a DryRun reverses the transfer at index that began the present custody. A node
 // attaches a proof to that reversal only.
 func (e *execution) predictsReversalProof(index uint64) bool {

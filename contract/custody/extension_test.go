@@ -13,10 +13,12 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/contracttest"
 	"github.com/nerova-freight/ledger/contract/custody/extension"
 	"github.com/nerova-freight/ledger/contract/custody/horizon"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // The operations of releaseRules.
@@ -430,9 +432,10 @@ func (r *accessRecorder) Apply(ctx *contract.Context, payload []byte) contract.O
 
 func TestOrdinaryMovesGainNoReadWriteOrByte(t *testing.T) {
 	rules := installReleaseRules(t)
-	listAccesses := func(ruleVersion int, operator string) []string {
+	listAccesses := func(ruleVersion int, operator string, viewMembers ...string) []string {
 		recorder := &accessRecorder{}
 		s := scenario{contracttest.NewWithVersion(t, ruleVersion, recorder), t}
+		s.Config.Participants = consortiumtest.SetViewScope(consortiumtest.NewParticipants(s.Config, 1), viewMembers...)
 		s.commit(carrier, Operation{Kind: KindRegister})
 		if ruleVersion >= consortium.RuleVersion6 {
 			s.setRequirement(insurer, "on")
@@ -448,12 +451,16 @@ func TestOrdinaryMovesGainNoReadWriteOrByte(t *testing.T) {
 			receiver := []string{port, carrier}[step%2]
 			s.commitEncrypted(s.getContainer().Holder, newHandoff(receiver, Event{Type: "LOAD", Time: s.getTimeBefore(0)}))
 			s.commitEncrypted(receiver, newMovement(Event{Type: "GTOT"}))
+			transfer, err := s.GetEntryFunc(contract.Shared)(s.getContainer().TransferIndex)
+			require.NoError(t, err)
+			recorder.accesses = append(recorder.accesses, fmt.Sprint("entry ", len(ledger.AppendEntry(nil, &transfer))))
 		}
 		return recorder.accesses
 	}
 	expected := listAccesses(consortium.RuleVersion5, "")
 	require.Greater(t, len(expected), 200)
 	require.Equal(t, expected, listAccesses(consortium.RuleVersion6, ""))
+	require.Equal(t, expected, listAccesses(consortium.RuleVersion6, "", "participant1"))
 
 	// The holder's and the previous holder's names are in the row. Only the disclosures to the operator are new.
 	isNew := func(access string) bool { return strings.Contains(access, ` "j`) || strings.Contains(access, ` "z`) }

@@ -92,7 +92,7 @@ func (e *execution) loadGroupAgreement(receiver *consortium.Member, isFirstUse b
 	agreements := loadGroupAgreements(e.State, e.scratch, receiver)
 	giver := e.Config.GetActiveMember(e.Origin) // It is nil in the forecast of a removed company.
 	isAgreed := giver != nil && agreements.includesGiver(giver)
-	if isAgreed && isFirstUse && agreements.row == nil {
+	if isAgreed && isFirstUse && agreements.row == nil && e.Audience == nil { // The public log would lack the row.
 		e.State.Put(appendKey(e.scratch, groupAgreementPrefix, receiver.Name), []byte{rowFormat1})
 	}
 	return isAgreed

@@ -76,7 +76,7 @@ func (e *execution) checkHolds(isDeparture bool) contract.Outcome {
 // the present holder.
 func (e *execution) checkHoldsAt(site string, isDeparture bool, receiver string) contract.Outcome {
 	container := &e.container
-	if !container.flags.has(flagHolds) {
+	if !container.flags.has(flagHolds) || e.ignoresHolds {
 		return contract.Outcome{}
 	}
 	contract.FailOnCorruptState(e.loadHolds())

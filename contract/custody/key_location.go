@@ -160,8 +160,8 @@ type DisclosureSearch struct {
 	disclosures map[uint64][]Disclosure
 }
 
-// ListDisclosures returns the disclosures of the entry at index of container number, in any order. They include all
-// up to headIndex, which is the newest entry of the list.
+// ListDisclosures returns the disclosures of the entry at index of container number. The first call lists them newest
+// first. They include all up to headIndex, which is the newest entry of the list.
 func (s *DisclosureSearch) ListDisclosures(
 	readEntry contract.EntryFunc, number string, headIndex, index uint64,
 ) (_ []Disclosure, err error) {

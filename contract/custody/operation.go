@@ -79,6 +79,9 @@ const (
 	// KindPrune deletes the rows that automatic disclosures to the sender have left before rule version 6, which it needs.
 	// PrunedKeys.
 	KindPrune
+	// KindInspect puts the image of Container into the sender's view, with the counts of the edits of the entry at
+	// Reference. It changes nothing, and is not part of the container's history. It needs rule version 6.
+	KindInspect
 )
 
 // Presence bits of an encoded Operation.
@@ -125,8 +128,9 @@ const (
 	hasHoldSite
 	hasPrunedKeys
 	hasRepeated
+	hasReaderIDs
 
-	version6Bits = hasSubtype | hasExtensionData | hasHoldSite | hasPrunedKeys | hasRepeated
+	version6Bits = hasSubtype | hasExtensionData | hasHoldSite | hasPrunedKeys | hasRepeated | hasReaderIDs
 	version5Bits = hasGiver | hasHolderIndex | hasEditLimits | hasRemovedSender
 	version4Bits = hasRecoveryID | hasDisclosesToInvolved | hasDisclosedKeys | hasReaderRole | hasDepartureChecked |
 		hasPrefixOwner | hasAtomicPosition
@@ -141,7 +145,7 @@ var fieldNames = []string{
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 	"may restore departure", "recovery ID", "discloses to involved", "disclosed keys", "reader role",
 	"departure checked", "prefix owner", "atomic position", "giver", "holder index", "edit limits", "removed sender",
-	"subtype", "extension data", "hold site", "pruned keys", "repeated",
+	"subtype", "extension data", "hold site", "pruned keys", "repeated", "reader IDs",
 }
 
 const (
@@ -179,7 +183,8 @@ var kindSpecs = [...]struct {
 	KindExtension: {
 		"extension", hasSubtype, hasContainer | hasCompany | versionedEvent | hasDeadline | hasReference, hasProof,
 	},
-	KindPrune: {"prune", hasPrunedKeys, 0, 0},
+	KindPrune:   {"prune", hasPrunedKeys, 0, 0},
+	KindInspect: {"inspect", hasContainer, hasReference, 0},
 }
 
 // GetFirstRuleVersion returns the rule version that introduced the kind.
@@ -198,7 +203,7 @@ func (k Kind) GetFirstRuleVersion() int {
 func (k Kind) isValid() bool { return k >= KindRegister && int(k) < len(kindSpecs) }
 
 // IsInternal reports whether only nodes send operations of this kind.
-func (k Kind) IsInternal() bool { return k == KindCarryOver || k == KindPrune }
+func (k Kind) IsInternal() bool { return k == KindCarryOver || k == KindPrune || k == KindInspect }
 
 // TakesEvent reports whether an operation of this kind can have an Event. Before rule version 5, only those can have
 // IsRejectionExpected.
@@ -316,6 +321,9 @@ type Operation struct {
 	PrunedKeys []KeyLocation
 	// IsRepeated means that the node has found all keys of the disclosure in earlier ones, which the state can lack.
 	IsRepeated bool
+	// ReaderIDs, which the node sets, adds participants to the audience: those that are no party, and read the details or
+	// the event that the operation concerns.
+	ReaderIDs []consortium.MemberID
 	// The sender sets Subtype and ExtensionData, and only the extensions interpret them.
 
 	Subtype uint8
@@ -432,6 +440,7 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.RemovedSenderID != 0, hasRemovedSender) | selectBit(o.Subtype != 0, hasSubtype) |
 		selectBit(o.ExtensionData != "", hasExtensionData) | selectBit(o.HoldSite != "", hasHoldSite) |
 		selectBit(len(o.PrunedKeys) > 0, hasPrunedKeys) | selectBit(o.IsRepeated, hasRepeated) |
+		selectBit(len(o.ReaderIDs) > 0, hasReaderIDs) |
 		selectBit(o.Atomic != contract.AtomicPosition{}, hasAtomicPosition)
 }
 
@@ -505,6 +514,9 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	if ruleVersion < consortium.RuleVersion6 {
 		return allowed
 	}
+	if allowed&hasContainer != 0 && !k.IsInternal() {
+		allowed |= hasReaderIDs
+	}
 	if k.takesExtensionData() {
 		allowed |= hasExtensionData
 	}
@@ -552,6 +564,8 @@ func (o *Operation) validate(bits uint64, ruleVersion int) error {
 		return fmt.Errorf("edit limits has %d elements, limit is %d", len(o.EditLimits), MaxEditLimitCount)
 	case len(o.PrunedKeys) > MaxPrunedKeyCount:
 		return fmt.Errorf("pruned keys has %d elements, limit is %d", len(o.PrunedKeys), MaxPrunedKeyCount)
+	case len(o.ReaderIDs) > MaxReaderIDCount:
+		return fmt.Errorf("reader IDs has %d elements, limit is %d", len(o.ReaderIDs), MaxReaderIDCount)
 	case len(o.ExtensionData) > extension.MaxDataBytes:
 		return fmt.Errorf("extension data has %d bytes, limit is %d", len(o.ExtensionData), extension.MaxDataBytes)
 	case o.Kind == KindExtension && o.Container == "" && bits&(versionedEvent|hasDeadline|hasReference) != 0:

@@ -45,6 +45,7 @@ const (
 	// ActionExtended is that of every KindExtension.
 	ActionExtended
 	ActionPruned
+	ActionInspected
 )
 
 // Flags in the action byte of an encoded Output, for IsExcessRemark, HasExplicitExpiry and IsHolderRemoved.
@@ -58,7 +59,7 @@ var actionNames = []string{
 	"registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
 	"released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
 	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed", "extended",
-	"pruned",
+	"pruned", "inspected",
 }
 
 func (a Action) isValid() bool { return a >= 1 && int(a) <= len(actionNames) }

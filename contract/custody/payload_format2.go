@@ -152,6 +152,9 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasPrunedKeys != 0 {
 		buffer = codec.AppendList(buffer, o.PrunedKeys, appendKeyLocation)
 	}
+	if bits&hasReaderIDs != 0 {
+		buffer = appendReaderIDs(buffer, o.ReaderIDs)
+	}
 	return buffer
 }
 
@@ -289,6 +292,9 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 			o.PrunedKeys = append(o.PrunedKeys, readKeyLocation(reader))
 		}
 	}
+	if bits&hasReaderIDs != 0 {
+		o.ReaderIDs = readReaderIDs(reader)
+	}
 	o.DisclosesToInvolved, o.IsDepartureChecked = bits&hasDisclosesToInvolved != 0, bits&hasDepartureChecked != 0
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0
 	o.AnswersOffer, o.MayRestoreDeparture = bits&hasAnswersOffer != 0, bits&hasRestorableDeparture != 0
@@ -298,6 +304,20 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 	o.IsRepeated = bits&hasRepeated != 0
 	o.AsMarked, o.Reverse = bits&hasAsMarked != 0, bits&hasReverse != 0
 	o.IsImmediate, o.ReceiverReports = bits&hasImmediate != 0, bits&hasReceiverReports != 0
+}
+
+func appendReaderIDs(buffer []byte, ids []consortium.MemberID) []byte {
+	return codec.AppendList(buffer, ids, func(buffer []byte, id consortium.MemberID) []byte {
+		return codec.AppendUint(buffer, uint64(id))
+	})
+}
+
+// readReaderIDs avoids codec.ReadList, which would move reader to the heap.
+func readReaderIDs(reader *codec.Reader) (ids []consortium.MemberID) {
+	for range reader.ReadCount(MaxReaderIDCount) {
+		ids = append(ids, readMemberID(reader))
+	}
+	return ids
 }
 
 func readMemberID(reader *codec.Reader) consortium.MemberID {

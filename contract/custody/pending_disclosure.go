@@ -96,6 +96,9 @@ func (e *execution) storePendingDisclosure(role ReaderRole, recipient string) {
 	}
 	e.State.Put(EncodePendingDisclosureKey(e.Origin, e.Index, role), value)
 	e.storeLastWrite(pendingDisclosurePrefix)
+	if role == RoleParty {
+		e.disclosedParty = recipient
+	}
 }
 
 // GetLastQueuedDisclosure returns the Index of the newest PendingDisclosure that sender has or had, or 0. Unlike

@@ -98,6 +98,9 @@ func (e *execution) addToTable() contract.Outcome {
 	}
 	tableKey, isStandard := packNumber(container.Number)
 	if !isStandard {
+		if e.isPrediction() { // A view lacks the counter, and the key must not be that of a real row.
+			rowCount += MaxContainerCount
+		}
 		tableKey = markedKeyTag | (rowCount - 1)
 	}
 	container.tableKey = tableKey

@@ -35,6 +35,7 @@ const (
 	CodeReadersChanged    = "readers_changed"
 	CodeNotDisclosable    = "not_disclosable"
 	CodeAlreadyDisclosed  = "already_disclosed"
+	CodeInspectQuota      = "inspect_quota"
 )
 
 // getPosition returns the position of the shared entry at index, for the reason of a rejection.

@@ -164,7 +164,7 @@ func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 // mayRepeatLostReport reports whether the report log can have replaced the record of a transfer at eventTime that the
 // sender's node has not read. A prediction is followed by that read.
 func (e *execution) mayRepeatLostReport(eventTime int64) bool {
-	if _, isPrediction := e.Host.(dryRunHost); isPrediction || !e.isVersion5 || e.isCustodyChecked() {
+	if e.isPrediction() || !e.isVersion5 || e.isCustodyChecked() {
 		return false
 	}
 	return eventTime < e.Time-minReportLogAge.Milliseconds() ||

@@ -56,7 +56,7 @@ func getReportRecord(page []byte, index uint64) []byte {
 // because it has no real index.
 func (e *execution) canLogReport(eventTime int64) bool {
 	second := convertToSecond(eventTime)
-	if _, isPrediction := e.Host.(dryRunHost); isPrediction || !e.isVersion4 || !e.container.isInTable ||
+	if e.isPrediction() || !e.isVersion4 || !e.container.isInTable ||
 		!e.isRecent(eventTime) || eventTime < 0 || second > convertToSecond(e.Time) {
 		return false
 	}

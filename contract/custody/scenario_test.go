@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/contracttest"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -199,33 +197,8 @@ func formatCustody(custody Custody, found bool) string {
 
 // proveEntry returns the Operation.Proof of the entry at index.
 func (s scenario) proveEntry(index uint64) []byte {
-	var stored []tlog.Hash
-	readHashes := tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, _ error) {
-		for _, index := range indexes {
-			hashes = append(hashes, stored[index])
-		}
-		return hashes, nil
-	})
-	var leaves [][]byte
-	for size := range index + 1 {
-		var leaf []byte
-		if entry, err := s.GetEntryFunc(contract.Shared)(size); err == nil {
-			leaf = ledger.AppendEntry(nil, &entry)
-		}
-		hashes, err := tlog.StoredHashes(int64(size), leaf, readHashes)
-		require.NoError(s.t, err)
-		stored, leaves = append(stored, hashes...), append(leaves, leaf)
-	}
-	root, err := tlog.TreeHash(int64(len(leaves)), readHashes)
-	require.NoError(s.t, err)
-	hashes, err := tlog.ProveRecord(int64(len(leaves)), int64(index), readHashes)
-	require.NoError(s.t, err)
-	certificate := ledger.Certificate{Checkpoint: ledger.Checkpoint{Epoch: s.Config.Epoch, Size: index + 1, Root: root}}
-	for memberIndex, signer := range s.Consortium.Signers {
-		signature := signer.SignText(certificate.FormatText(s.Consortium.ID))
-		certificate.Shares = append(certificate.Shares, ledger.Share{MemberIndex: memberIndex, Signature: signature})
-	}
-	return EncodeProof(s.Config, certificate, leaves[index], hashes)
+	certificate, entry, hashes := s.ProveSharedEntry(index)
+	return EncodeProof(s.Config, certificate, entry, hashes)
 }
 
 // prepare adds to a correction or a retraction what the sender's node adds.

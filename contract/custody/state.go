@@ -80,7 +80,7 @@ const (
 	// keyMarkerPrefix + recipient + 0 + a ReaderRole byte + the start of a number: from rule version 6 on, present if only
 	// the histories of such containers have some of the recipient's keys.
 	keyMarkerPrefix = "G"
-	// Package horizon has the keys that start with H and Q.
+	// Package horizon has the keys that start with H and Q, and package lookup those with L.
 
 	// checkedHoldersKey: from rule version 6 on, a bitmap of the member IDs with extension.Context.ChecksOrigin.
 	checkedHoldersKey = "C"

@@ -46,6 +46,9 @@ func (p *pass) prepareDisclosure(next *item, container *custody.Container) error
 		}
 		return fmt.Errorf("%w: transaction %d: %w", service.ErrInvalid, next.offset, err)
 	}
+	for index := range sources.Entries { // They encrypt later corrections for the recipient.
+		next.audience = append(next.audience, listParties(&sources.Entries[index])...)
+	}
 	if err := p.limitRecipients(next, container, sources); err != nil || len(operation.DisclosedKeys) == 0 {
 		return err
 	}

@@ -198,7 +198,8 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 	operation := &next.operation
 	index := cmp.Or(operation.Reference, container.TransferIndex)
 	needsReaders := needsSealing(operation) || mayAddReaders(operation)
-	if index == 0 || (operation.Reference == 0 && !needsReaders && operation.Event.Time.IsZero()) {
+	needsAudience := isCorrection(operation) && mayHaveViewMembers(p.forecast.Clock.Config)
+	if index == 0 || (operation.Reference == 0 && !needsReaders && !needsAudience && operation.Event.Time.IsZero()) {
 		return nil
 	}
 	stored, err := p.forecast.ReadEntry(index)
@@ -219,6 +220,11 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 	if isParty {
 		operation.MayRestoreDeparture, err = p.mayRestoreDeparture(operation, container, &target)
 		if err = ignoreLongHistory(err); err != nil {
+			return err
+		}
+	}
+	if isParty && needsAudience {
+		if next.audience, err = p.listEventAudience(container, index); ignoreLongHistory(err) != nil {
 			return err
 		}
 	}

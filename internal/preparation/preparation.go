@@ -75,6 +75,8 @@ type item struct {
 	namedCompany string
 	// readers are those that the state or the history adds.
 	readers []string
+	// audience holds the companies that have the event which the operation edits or discloses.
+	audience []string
 	// operator is the container's operator, or "" if the node has not read the container.
 	operator string
 	// omitsOperator means that the operation corrects an event from before that operator's time.
@@ -195,17 +197,20 @@ func (p *Preparer) sealRequest(request *service.Request, items []item, isDryRun 
 	sealing := p.sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
 	sealing.IsDryRun, request.Prepared = isDryRun, slices.Clone(request.Transactions)
 	buffer := make([]byte, 0, ledger.CountPayloadBytes(request.Transactions)+sealingBytes*len(items))
+	config := progress.Keyring.Config
 	var readers []string
 	for index := range items {
 		next, start := &items[index], len(buffer)
 		var err error
 		if needsSealing(&next.operation) {
-			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
-			p.requestDisclosures(next, progress.Keyring.Config, readers)
-			if err = checkReaderCount(next, progress.Keyring.Config, readers); err == nil {
+			readers = listReaders(readers[:0], progress.Company, config, next)
+			p.requestDisclosures(next, config, readers)
+			setReaderIDs(next, config, progress.Company, readers)
+			if err = checkReaderCount(next, config, readers); err == nil {
 				buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
 			}
 		} else {
+			setReaderIDs(next, config, progress.Company, next.operation.Readers)
 			next.operation.Readers, next.operation.Visibility = nil, custody.VisibilityInvolved
 			buffer, err = next.operation.Append(buffer)
 		}

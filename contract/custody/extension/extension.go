@@ -14,6 +14,10 @@ import (
 // MaxDataBytes limits Operation.Data and Move.Data.
 const MaxDataBytes = 2048
 
+// PublicPrefix starts the keys that operations without a container write, and no others. Every view member has those
+// rows. An operation with a container writes only rows that Rules.ListContainerKeys names before or after it.
+const PublicPrefix = "r"
+
 // Rules is the set of hooks. The Output of a committed Outcome becomes part of the entry's output.
 type Rules interface {
 	// ApplyOperation executes an operation of the rules' own. It leaves the container's holder and version unchanged.

@@ -141,7 +141,7 @@ func (e *execution) endOperator(owner string) contract.Outcome {
 // CheckDeparture deletes an expired assignment, so that later moves do not read the row.
 func (r Rules) CheckDeparture(ctx *extension.Context, move extension.Move) contract.Outcome {
 	if ctx.HasRow {
-		if e := startExecution(ctx); e.row.Assignment.hasExpired(e.Config, e.Time) && !e.row.IsUncertain(e.Config) {
+		if e := startExecution(ctx); e.row.Assignment.HasExpired(e.Config, e.Time) && !e.row.IsUncertain(e.Config) {
 			e.deleteAssignment()
 			e.storeRow(nil)
 		}
@@ -168,7 +168,7 @@ func (Rules) GetOperator(state contract.Reader, number string) extension.Operato
 func (Rules) ListContainerKeys(state contract.Reader, number string) [][]byte {
 	row, err := LoadRow(state, number)
 	contract.FailOnCorruptState(err)
-	keys := [][]byte{[]byte(rowPrefix + number)}
+	keys := [][]byte{EncodeRowKey(number)}
 	if row.OpenIndex != 0 {
 		keys = append(keys, []byte(GetAssigneePrefix(row.Assignment.Assignee)+number))
 	}

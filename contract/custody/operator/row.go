@@ -46,7 +46,8 @@ func (a *Assignment) GetExpiry(config *consortium.Config) int64 {
 	return config.GetCorrectedTime(a.Index, a.Time) + AssignmentLifetime.Milliseconds()
 }
 
-func (a *Assignment) hasExpired(config *consortium.Config, sharedTime int64) bool {
+// HasExpired reports whether the shared time, now at sharedTime, has passed the expiry.
+func (a *Assignment) HasExpired(config *consortium.Config, sharedTime int64) bool {
 	return sharedTime > a.GetExpiry(config) ||
 		config.HasExpired(a.Index, a.Time+AssignmentLifetime.Milliseconds()+1, sharedTime)
 }
@@ -56,15 +57,18 @@ func (a *Assignment) hasExpired(config *consortium.Config, sharedTime int64) boo
 func (r *Row) CanBeAccepted(config *consortium.Config, sharedTime int64, owner string) bool {
 	assignment := &r.Assignment
 	return config.IsActiveMember(assignment.Assigner) && (r.Name != "" || assignment.Assigner == owner) &&
-		!assignment.hasExpired(config, sharedTime)
+		!assignment.HasExpired(config, sharedTime)
 }
 
 // GetAssigneePrefix returns the prefix of the keys that end with the numbers of the containers assigned to company.
 func GetAssigneePrefix(company string) string { return assigneePrefix + company + "\x00" }
 
+// EncodeRowKey returns the key of the Row of the container with number.
+func EncodeRowKey(number string) []byte { return []byte(rowPrefix + number) }
+
 // LoadRow returns the row of the container with number from the state of the extensions, or the zero Row.
 func LoadRow(state contract.Reader, number string) (Row, error) {
-	value, found := state.Get([]byte(rowPrefix + number))
+	value, found := state.Get(EncodeRowKey(number))
 	if !found {
 		return Row{}, nil
 	}

@@ -33,6 +33,8 @@ type audience struct {
 	// rowKeys are parts of keyData.
 	rowKeys      [][]byte
 	keyData, key []byte
+	// derivedRows has the values of AddDerivedRow, which are parts of keyData too.
+	derivedRows []ledger.Row
 	// encoded and senderPart are the memory of the results of encodeCommit and encodeRejection.
 	encoded, senderPart []byte
 }
@@ -41,6 +43,7 @@ type audience struct {
 func (a *audience) start(table *consortium.Participants, sender string) {
 	a.table, a.senderID, a.isPublic = table, 0, false
 	a.memberIDs, a.references, a.rowKeys, a.keyData = a.memberIDs[:0], a.references[:0], a.rowKeys[:0], a.keyData[:0]
+	a.derivedRows = a.derivedRows[:0]
 	if a.AddMember(sender) {
 		a.senderID = a.memberIDs[0]
 	}
@@ -66,6 +69,24 @@ func (a *audience) IsEmpty() bool { return !a.isPublic && len(a.memberIDs) == 0 
 func (a *audience) AddRow(key []byte) {
 	a.keyData = append(a.keyData, key...)
 	a.rowKeys = append(a.rowKeys, a.keyData[len(a.keyData)-len(key):])
+}
+
+func (a *audience) AddDerivedRow(key, value []byte) {
+	a.AddRow(key)
+	a.keyData = append(a.keyData, value...)
+	a.derivedRows = append(a.derivedRows,
+		ledger.Row{Key: a.rowKeys[len(a.rowKeys)-1], Value: a.keyData[len(a.keyData)-len(value):], Exists: true})
+}
+
+// getRow returns the row with key as the record has it.
+func (a *audience) getRow(key []byte) ledger.Row {
+	for _, row := range a.derivedRows {
+		if bytes.Equal(row.Key, key) {
+			return row
+		}
+	}
+	value, found := a.buffer.Get(key)
+	return ledger.Row{Key: key, Value: value, Exists: found}
 }
 
 func (a *audience) AddReference(index uint64) { a.references = append(a.references, index) }
@@ -109,8 +130,7 @@ func (a *audience) encodeCommit(called *binding) ledger.ViewPart {
 	slices.SortFunc(a.rowKeys, bytes.Compare)
 	a.encoded = ledger.AppendViewPart(a.encoded[:0], slices.Compact(a.memberIDs), slices.Compact(a.references))
 	for _, key := range slices.CompactFunc(a.rowKeys, bytes.Equal) {
-		value, found := a.buffer.Get(key)
-		a.encoded = ledger.AppendRow(a.encoded, ledger.Row{Key: key, Value: value, Exists: found})
+		a.encoded = ledger.AppendRow(a.encoded, a.getRow(key))
 	}
 	return a.encoded
 }

@@ -8,6 +8,7 @@ _ACTIONS = (
     "registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
     "released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
     "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "disclosed", "extended",
+    "pruned", "inspected",
 )  # fmt: skip
 # The actions for which "extended" stands, by their subtype.
 _EXTENSION_ACTIONS = ("operator_assigned", "operator_accepted", "operator_cancelled", "operator_ended")

@@ -10,7 +10,7 @@ from nerova.receipt._details import Details, DetailsKey, decrypt_details, read_d
 _OPERATIONS = (
     "register", "handoff", "accept", "decline", "cancel", "agree", "revoke", "hold", "release", "remark", "movement",
     "correct", "confirm_correction", "decline_correction", "annul", "receive", "retract", "carry_over", "disclose",
-    "extension",
+    "extension", "prune", "inspect",
 )  # fmt: skip
 # The operations for which "extension" stands, by their subtype.
 _EXTENSION_OPERATIONS = ("assign_operator", "accept_operator", "cancel_operator", "end_operator")
@@ -149,6 +149,10 @@ def _read_version_6_fields(reader: Reader, bits: int, payload: CustodyPayload) -
     if has_bit(bits, 33):
         reader.read_bytes()  # The data of the extensions, which no committed operation has.
     payload.hold_site = reader.read_string() if has_bit(bits, 34) else ""
+    if has_bit(bits, 35):  # The automatic disclosures whose rows a prune deletes.
+        reader.read_list(lambda keys: (keys.read_string(), keys.read_uint(), keys.read_uint(), keys.read_byte()))
+    if has_bit(bits, 37):
+        reader.read_list(Reader.read_uint)  # The ids of the participants that read the details.
 
 
 def _skip_grant(reader: Reader, event_bits: int) -> bool:
