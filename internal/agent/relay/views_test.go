@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -70,10 +71,10 @@ type viewServer struct {
 	*viewtest.Consortium
 	*Server
 	*manualScheduler
-	t *testing.T
+	t testing.TB
 }
 
-func newViewServer(t *testing.T) *viewServer {
+func newViewServer(t testing.TB) *viewServer {
 	s := &viewServer{Consortium: viewtest.New(t, nil), manualScheduler: &manualScheduler{now: time.Unix(1, 0)}, t: t}
 	s.Admit(consortium.ScopeView, "alice", "bob")
 	s.Admit(consortium.ScopeFull, "carol")
@@ -318,4 +319,88 @@ func TestViewMemberFetchesOnlyTheEntryThatItsRecordReferences(t *testing.T) {
 	require.Equal(t, "box bob", string(entry.Transaction.Payload))
 	require.Nil(t, fetch(indexes[0], indexes[2]))
 	require.Nil(t, fetch(indexes[0], indexes[1]), "a reference of a referenced entry")
+}
+
+// discardingConnection counts the frames that it is sent, and keeps the last.
+type discardingConnection struct {
+	frameCount, byteCount int
+	last                  []byte
+}
+
+func (c *discardingConnection) GetQueuedBytes() int { return 0 }
+
+func (c *discardingConnection) Send(frame []byte) {
+	c.frameCount, c.byteCount, c.last = c.frameCount+1, c.byteCount+len(frame), frame
+}
+
+// BenchmarkViewDeliveries serves all members from one node, at 50 slots a second in which each member sends two batches
+// a second and receives two further records. Only the Server's work is timed.
+func BenchmarkViewDeliveries(b *testing.B) {
+	const slotInterval = 20 * time.Millisecond
+	for _, memberCount := range []int{3000, 5000} {
+		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
+			s, names := newViewServer(b), make([]string, memberCount)
+			for index := range names {
+				names[index] = fmt.Sprint("forwarder", index)
+			}
+			s.Admit(consortium.ScopeView, names...)
+			keyring, err := consortium.NewKeyring(s.Genesis.ID, s.GetConfig())
+			require.NoError(b, err)
+			s.options.GetView = func() View { return View{Keyring: keyring, Certificate: s.Certificate} }
+			data, err := s.Voter.Storage.Chain.Get(b.Context(), s.Certificate.Size-1)
+			require.NoError(b, err)
+			trailer, err := ledger.DecodeEntry(data)
+			require.NoError(b, err)
+			connections, sessions := make([]discardingConnection, memberCount), make([]*Session, memberCount)
+			var elapsed time.Duration
+			subscribe := func(index int, ownSize uint64) {
+				request := memberview.Request{OwnSize: ownSize, PublicSize: trailer.Trailer.PublicSize}
+				frame := wire.EncodeFrame(
+					[]wire.Message{{Kind: wire.KindViewSubscription, Body: wire.ViewSubscription{Request: request}.Encode()}})
+				startTime := time.Now()
+				require.NoError(b, sessions[index].dispatch(View{}, must(wire.DecodeFrame(frame))[0]))
+				elapsed += time.Since(startTime)
+			}
+			for index, name := range names {
+				sessions[index] = s.OpenSession(name, &connections[index])
+				subscribe(index, 0)
+			}
+			random := rand.New(rand.NewPCG(1, 2))
+			for b.Loop() {
+				var batches []ledger.Batch
+				numbers := s.Voter.GetPosition().LastBatchNumbers
+				for _, index := range random.Perm(memberCount)[:memberCount*2/50] {
+					write := viewtest.NewWrite("box", names[random.IntN(memberCount)])
+					write.Payload = fmt.Appendf(nil, "%-150s", write.Payload)
+					header := ledger.BatchHeader{Origin: names[index], Number: numbers[names[index]] + 1, TransactionCount: 1}
+					batches = append(batches, ledger.Batch{BatchHeader: header, Body: ledger.AppendTransaction(nil, write)})
+				}
+				s.commit(batches...)
+				startTime := time.Now()
+				s.advanceBy(slotInterval)
+				elapsed += time.Since(startTime)
+				for index := range connections {
+					if frame := connections[index].last; frame != nil {
+						connections[index].last = nil
+						subscribe(index, must(wire.DecodeViewDelivery(must(wire.DecodeFrame(frame))[0].Body)).Delivery.OwnSize)
+					}
+				}
+			}
+			var total discardingConnection
+			for _, connection := range connections {
+				total.frameCount, total.byteCount = total.frameCount+connection.frameCount, total.byteCount+connection.byteCount
+			}
+			memberSeconds := (time.Duration(b.N*memberCount) * slotInterval).Seconds()
+			b.ReportMetric(float64(elapsed.Microseconds())/float64(total.frameCount), "µs/delivery")
+			b.ReportMetric(float64(total.frameCount)/memberSeconds, "deliveries/member/s")
+			b.ReportMetric(float64(total.byteCount)/memberSeconds, "B/member/s")
+		})
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Verifier    *view.Verifier
 	// Accept must call that of Verifier. It lets the caller see each delivery.
 	Accept func(*view.Delivery) (view.Update, error)
+	// Voters, unless empty, are the only ones that the member uses.
+	Voters []string
 	Logger *slog.Logger
 }
 
@@ -144,6 +146,9 @@ func (m *Member) Run(ctx context.Context) {
 func (m *Member) getConfig() *consortium.Config { return m.options.Verifier.GetKeyring().Config }
 
 func (m *Member) getVoter() string {
+	if voters := m.options.Voters; len(voters) > 0 {
+		return voters[m.voterIndex%len(voters)]
+	}
 	voters := m.getConfig().Members
 	return voters[m.voterIndex%len(voters)].Name
 }
@@ -152,7 +157,14 @@ func (m *Member) selectNextVoter() {
 	m.voterIndex++
 	m.dialer.SelectVoters([]string{m.getVoter()})
 	m.dialer.SetVoters(m.getConfig().Members)
+	m.repeatRequests() // The only voter keeps its connection.
 	m.timer.Reset(relayTimeout)
+}
+
+func (m *Member) repeatRequests() {
+	if m.subscribe(); m.pending != nil {
+		m.sendPending()
+	}
 }
 
 func (m *Member) send(kind wire.Kind, body []byte) {
@@ -191,9 +203,7 @@ func (m *Member) handleEvent(received event) {
 		return
 	}
 	if received.frame == nil {
-		if m.subscribe(); m.pending != nil {
-			m.sendPending()
-		}
+		m.repeatRequests()
 		return
 	}
 	messages, _ := wire.DecodeFrame(received.frame) // An invalid frame has no messages, and so leads to a timeout.

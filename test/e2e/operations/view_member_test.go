@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
@@ -24,8 +25,10 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/network/peercall"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/snapshot/join"
+	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/internal/testing/lightmember"
 	"github.com/nerova-freight/ledger/internal/view"
@@ -84,12 +87,12 @@ func (o *outage) loadIdentity(company *cluster.Company) lightmember.Options {
 }
 
 // startLightMember starts a member that has no record, and trusts the configuration known.
-func (o *outage) startLightMember(company *cluster.Company, known *consortium.Config) *lightMember {
+func (o *outage) startLightMember(company *cluster.Company, known *consortium.Config, voters ...string) *lightMember {
 	keyring, err := consortium.NewKeyring(o.readGenesis().ComputeID(), known)
 	require.NoError(o.t, err)
 	m, options := &lightMember{t: o.t, name: company.Name, view: viewtest.NewMember(company.Name, keyring)},
 		o.loadIdentity(company)
-	options.Verifier, options.Accept = m.view.Verifier, m.accept
+	options.Verifier, options.Accept, options.Voters = m.view.Verifier, m.accept, voters
 	m.Member = lightmember.New(options)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -240,10 +243,10 @@ func TestLightMembersFollowTheirViewsAcrossLeaderChangesARestartAndAnEpoch(t *te
 	o.auditCompany(voters[0])
 }
 
-func TestVoterThatJoinedFromASnapshotServesAViewFromItsStartAfterARecovery(t *testing.T) {
+func TestVoterThatJoinedFromASnapshotServesAViewAfterARecoveryAndARebuild(t *testing.T) {
 	o := startViewConsortium(t, 4, 1)
 	forwarder := o.admitViewMember("forwarder1")
-	voters, ctx := o.Companies[:4], newTestContext(t)
+	voters := o.Companies[:4]
 	member := o.startLightMember(forwarder, o.readGenesis())
 	member.registerContainers(100)
 	o.registerContainer(voters[0])
@@ -255,21 +258,25 @@ func TestVoterThatJoinedFromASnapshotServesAViewFromItsStartAfterARecovery(t *te
 	o.auditCompany(voters[1])
 
 	waitForHistory(t, added)
-	known, err := cluster.FetchConfig(ctx, clustertest.NewClient(t, added), true)
+	known, err := cluster.FetchConfig(newTestContext(t), clustertest.NewClient(t, added), true)
 	require.NoError(t, err)
-	for _, voter := range voters {
-		require.NoError(t, o.Kill(ctx, voter.Nodes...))
-	}
 	member.stop()
-	expected := member.view.Records
-	restarted := o.startLightMember(forwarder, known)
-	waitUntil(t, "the new voter has delivered the view", func() bool {
-		restarted.mutex.Lock()
-		defer restarted.mutex.Unlock()
-		return len(restarted.view.Records) >= len(expected)
-	})
-	restarted.stop()
-	require.Equal(t, expected, restarted.view.Records[:len(expected)])
+	requireSameViewFromNewVoter := func() {
+		restarted, expected := o.startLightMember(forwarder, known, added.Name), member.view.Records
+		waitUntil(t, "the new voter has delivered the view", func() bool {
+			restarted.mutex.Lock()
+			defer restarted.mutex.Unlock()
+			return len(restarted.view.Records) >= len(expected)
+		})
+		restarted.stop()
+		require.Equal(t, expected, restarted.view.Records[:len(expected)])
+	}
+	requireSameViewFromNewVoter()
+
+	o.trimLogsAndStop(added)
+	clustertest.RemoveStateFiles(t, added.Nodes[0], string([]byte{viewlog.PageKeyspace, viewlog.FilledKeyspace}))
+	require.NoError(t, o.StartAndWait(newTestContext(t), added.Nodes...))
+	requireSameViewFromNewVoter()
 }
 
 // callEveryService sends requests of each kind to each stream service of voter, with the certificate of company. It
@@ -288,38 +295,38 @@ func (o *outage) callEveryService(company, voter *cluster.Company) (received []b
 	dialer, link := transport.NewRelayDialer(stopped, options), transport.NewLink(options)
 	dialer.SetVoters(current.Members)
 	link.SetMembers(current.Members)
-	call := func(stream net.Conn, request []byte) {
-		defer stream.Close()
-		require.NoError(o.t, stream.SetDeadline(time.Now().Add(time.Minute)))
-		_, _ = stream.Write(codec.AppendBytes(nil, request)) // A refused stream is closed.
-		response := bufio.NewReader(stream)
-		if length, err := binary.ReadUvarint(response); err == nil {
-			data, _ := io.ReadAll(io.LimitReader(response, int64(length)))
-			received = append(received, data...)
+	dialLink := func(ctx context.Context, name, service string) (net.Conn, error) {
+		return link.DialStream(ctx, name, "", service)
+	}
+	for _, dial := range []peercall.DialFunc{dialer.DialStream, dialLink} {
+		for kind := range byte(8) {
+			if stream, err := dial(ctx, voter.Name, join.Service); err == nil {
+				request := codec.AppendUint(append(codec.AppendUint([]byte{kind}, size), 0), size)
+				received = append(received, exchangeMessage(o.t, stream, request)...)
+			}
 		}
-	}
-	requests := map[string][][]byte{}
-	for kind := range byte(8) {
-		request := codec.AppendUint(append(codec.AppendUint([]byte{kind}, size), 0), size)
-		requests[join.Service] = append(requests[join.Service], request)
-	}
-	for _, service := range []string{
-		"catchup", "executed-slot", "founded", "idle-slot", "intact-state", "page", "probe", "status", "revocations",
-		"readiness-can-vote", "readiness-query", "readiness-relay",
-	} {
-		requests[service] = [][]byte{[]byte("{}")}
-	}
-	for service, bodies := range requests {
-		for _, request := range bodies {
-			if stream, err := dialer.DialStream(ctx, voter.Name, service); err == nil {
-				call(stream, request)
-			}
-			if stream, err := link.DialStream(ctx, voter.Name, "", service); err == nil {
-				call(stream, request)
-			}
+		for _, name := range []string{
+			"catchup", "executed-slot", "founded", "idle-slot", "intact-state", "page", "probe", "status", "revocations",
+			"readiness-can-vote", "readiness-query", "readiness-relay",
+		} {
+			service := peercall.Service[json.RawMessage, json.RawMessage]{Name: name, MaxBytes: 1 << 20}
+			response, err := service.Call(ctx, dial, voter.Name, nil)
+			refusal, _ := errors.AsType[peercall.RemoteError](err)
+			received = append(append(received, response...), refusal...)
 		}
 	}
 	return received
+}
+
+// exchangeMessage sends request after its length, and returns the response, or nothing if the peer closes stream.
+func exchangeMessage(t *testing.T, stream net.Conn, request []byte) []byte {
+	defer stream.Close()
+	require.NoError(t, stream.SetDeadline(time.Now().Add(time.Minute)))
+	_, _ = stream.Write(codec.AppendBytes(nil, request))
+	reader := bufio.NewReader(stream)
+	length, _ := binary.ReadUvarint(reader)
+	response, _ := io.ReadAll(io.LimitReader(reader, int64(length)))
+	return response
 }
 
 func TestConvertedParticipantGetsNoRangeOrSnapshotAndItsNodeSaysWhy(t *testing.T) {
