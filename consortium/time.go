@@ -56,6 +56,22 @@ func (c *Config) HasExpired(createdIndex uint64, expiryTime, sharedTime int64) b
 	return sharedTime >= expiryTime
 }
 
+// CorrectExpiry applies the later time corrections to expiry, the last valid time of what the entry at createdIndex has
+// created. An expiry that can be a false commit time plus lifetimeMs becomes the corrected time plus lifetimeMs, unless
+// that is 0. isExpired is true if the shared time, now at sharedTime, has exceeded the expiry at any entry since.
+func (c *Config) CorrectExpiry(createdIndex uint64, expiry, lifetimeMs, sharedTime int64) (_ int64, isExpired bool) {
+	for _, correction := range c.TimeCorrections {
+		switch {
+		case createdIndex > correction.Index:
+		case expiry < correction.From:
+			return expiry, true
+		case lifetimeMs != 0 && expiry <= correction.From+lifetimeMs:
+			expiry = min(expiry, correction.To+lifetimeMs)
+		}
+	}
+	return expiry, expiry < sharedTime
+}
+
 func (c *Config) checkTimeCorrections() error {
 	var previousEpoch uint64
 	for index, correction := range c.TimeCorrections {

@@ -58,12 +58,27 @@ func NewWithVersion(t testing.TB, ruleVersion int, contracts ...contract.Contrac
 		Consortium: members, Config: members.Config, Time: 1_800_000_000_000, t: t, registry: registry, rows: memoryState{},
 		chains: map[contract.Scope][][]byte{contract.Private: {nil}, contract.Shared: {nil}},
 	}
-	result.executor = execution.NewExecutor(registry, result.rows, func(*consortium.Config) error { return nil })
-	result.executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
-		return result.chains[contract.Private][index], nil
-	})
-	result.executor.StartEpoch(members.Keyring)
+	result.startExecutor(members.Keyring)
 	return result
+}
+
+func (l *Ledger) startExecutor(keyring *consortium.Keyring) {
+	l.executor = execution.NewExecutor(l.registry, l.rows, func(*consortium.Config) error { return nil })
+	l.executor.SetPrivateEntries(func(index uint64) ([]byte, error) { return l.chains[contract.Private][index], nil })
+	l.executor.StartEpoch(keyring)
+}
+
+// Clone returns a Ledger that starts from copies of the configuration, the rows and the chains, as a node does from a
+// snapshot. A private contract is at version 1 again.
+func (l *Ledger) Clone() *Ledger {
+	cloned, keyring := *l, *l.executor.GetKeyring()
+	cloned.Config, cloned.rows, cloned.chains = l.Config.Clone(), maps.Clone(l.rows), map[contract.Scope][][]byte{}
+	for scope, entries := range l.chains {
+		cloned.chains[scope] = slices.Clone(entries)
+	}
+	keyring.Config = cloned.Config
+	cloned.startExecutor(&keyring)
+	return &cloned
 }
 
 // Execute appends a transaction of origin to its contract's chain, in a slot

@@ -234,22 +234,12 @@ func (c Clock) hasPassed(createdIndex uint64, expiry int64, lifetime time.Durati
 	return isExpired
 }
 
-// correctExpiry applies the later time corrections to the expiry of the entry at createdIndex. From rule version 3 on,
-// an expiry that can be a false commit time plus lifetime becomes the corrected time plus lifetime.
+// correctExpiry is Config.CorrectExpiry. Before rule version 3, a time correction shortens no expiry.
 func (c Clock) correctExpiry(createdIndex uint64, expiry int64, lifetime time.Duration) (_ int64, isExpired bool) {
 	if !c.Config.HasRuleVersion(consortium.RuleVersion3) {
 		return expiry, c.Config.HasExpired(createdIndex, expiry+1, c.Time)
 	}
-	for _, correction := range c.Config.TimeCorrections {
-		switch {
-		case createdIndex > correction.Index:
-		case expiry < correction.From:
-			return expiry, true
-		case lifetime != explicitLifetime && expiry <= correction.From+lifetime.Milliseconds():
-			expiry = min(expiry, correction.To+lifetime.Milliseconds())
-		}
-	}
-	return expiry, expiry < c.Time
+	return c.Config.CorrectExpiry(createdIndex, expiry, lifetime.Milliseconds(), c.Time)
 }
 
 func appendKey(buffer []byte, prefix, suffix string) []byte {

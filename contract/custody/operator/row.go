@@ -43,13 +43,19 @@ type Assignment struct {
 
 // GetExpiry returns the last commit time that can accept the assignment, after any correction of the shared time.
 func (a *Assignment) GetExpiry(config *consortium.Config) int64 {
-	return config.GetCorrectedTime(a.Index, a.Time) + AssignmentLifetime.Milliseconds()
+	expiry, _ := a.correctExpiry(config, 0)
+	return expiry
 }
 
 // HasExpired reports whether the shared time, now at sharedTime, has passed the expiry.
 func (a *Assignment) HasExpired(config *consortium.Config, sharedTime int64) bool {
-	return sharedTime > a.GetExpiry(config) ||
-		config.HasExpired(a.Index, a.Time+AssignmentLifetime.Milliseconds()+1, sharedTime)
+	_, isExpired := a.correctExpiry(config, sharedTime)
+	return isExpired
+}
+
+func (a *Assignment) correctExpiry(config *consortium.Config, sharedTime int64) (expiry int64, isExpired bool) {
+	lifetimeMs := AssignmentLifetime.Milliseconds()
+	return config.CorrectExpiry(a.Index, a.Time+lifetimeMs, lifetimeMs, sharedTime)
 }
 
 // CanBeAccepted reports whether the assignment exists, has not expired at sharedTime, and is that of a member that is
