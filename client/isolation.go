@@ -17,11 +17,13 @@ const (
 	// singleKey is that of a transaction that shares no batch: a correction that may add a reader. Its own refusal can
 	// follow such an answer too.
 	singleKey = "single"
+	// version6Name is a name of each transaction that needs rule version 6. An earlier one refuses its whole request.
+	version6Name = "rule version 6"
 )
 
 // getIsolationKeyLocked returns a key that all transactions of a batch share. A refusal of a reader, a contract or
 // a deep value does not prove that an unanswered attempt was refused too, so after a failover the batch could not be
-// divided. The key lists the readers or the contract of the transaction that no node has accepted yet.
+// divided. The key lists the transaction's readers, contract or rule version that no node has accepted yet.
 func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key string, newNames []string) {
 	if transaction.GetDisclose() != nil {
 		return disclosureKey, nil
@@ -30,7 +32,10 @@ func (c *Client) getIsolationKeyLocked(transaction *nerovav1.Transaction) (key s
 		strings.EqualFold(correction.GetVisibility(), "public") {
 		return singleKey, nil
 	}
-	_, custody := transaction.GetCustody()
+	operationName, custody := transaction.GetCustody()
+	if (custody.GetHoldSite() != "" || strings.HasSuffix(operationName, "_operator")) && !c.acceptedNames[version6Name] {
+		newNames = append(newNames, version6Name)
+	}
 	for _, reader := range custody.GetReaders() {
 		if name := "reader " + reader; !c.acceptedNames[name] {
 			newNames = append(newNames, name)

@@ -1,6 +1,7 @@
 package preparation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -179,5 +180,24 @@ func TestOperatorsAndHoldSitesNameTheUpgradeUnderVersion5(t *testing.T) {
 		require.Equal(t, codes.FailedPrecondition, status.Code(err), err)
 		require.ErrorContains(t, err, `need rule version 6, but the consortium runs rule version 5; `+
 			`its voters must run "nerova governance upgrade-rules"`)
+	}
+}
+
+func TestRefusalUnderVersion5FailsNoOtherTransactionOfABatch(t *testing.T) {
+	t.Parallel()
+	s := startConsortium(t, consortium.RuleVersion5)(t)
+	s.startAtPort()
+	transactions := []*nerovav1.Transaction{
+		client.Movement(&client.Custody{Container: s.number}), client.EndOperator(&client.Custody{Container: s.number}),
+		client.Movement(&client.Custody{Container: s.number}),
+		client.Hold(&client.Custody{Container: s.number, HoldSite: port}),
+	}
+	var futures []*client.Future
+	for _, transaction := range slices.Repeat(transactions, 4) {
+		futures = append(futures, s.clients[port].Start(t.Context(), transaction))
+	}
+	for index, future := range futures {
+		_, err := future.Wait()
+		require.Equal(t, []codes.Code{codes.OK, codes.FailedPrecondition}[index%2], status.Code(err), index)
 	}
 }

@@ -177,6 +177,18 @@ def test_disclosure_shares_no_pending_batch_with_a_correction(tmp_path: Path) ->
     assert_fails_alone(submit_batch(tmp_path, correction, disclosure, code, is_named=True, first_answer="PENDING"))
 
 
+@pytest.mark.parametrize(
+    "refused",
+    [
+        Transaction(assign_operator=CustodyOperation(to="refused")),
+        Transaction(hold=CustodyOperation(hold_site="refused")),
+    ],
+)
+def test_transaction_that_needs_later_rules_fails_alone(tmp_path: Path, refused: Transaction) -> None:
+    remark = Transaction(remark=CustodyOperation())
+    assert_fails_alone(submit_batch(tmp_path, remark, refused, StatusCode.FAILED_PRECONDITION, is_named=False))
+
+
 def test_transaction_that_needs_an_unreachable_archive_fails_alone(tmp_path: Path) -> None:
     assert_fails_alone(
         submit_batch(tmp_path, PUT, REFUSED_PUT, StatusCode.UNAVAILABLE, is_named=True, timeout_seconds=5)

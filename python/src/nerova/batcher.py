@@ -64,6 +64,8 @@ class Batcher:
         if _is_shared(transaction, fields):
             queue = shared_queue
             names = frozenset(f"reader {name}" for values in fields.values() for name in values.get("readers") or ())
+            if any(name.endswith("_operator") or values.get("hold_site") for name, values in fields.items()):
+                names |= {"rule version 6"}  # An earlier one refuses the whole request.
         if transaction.call is not None:
             names = frozenset([f"contract {transaction.call.contract}"])
         is_disclosure = transaction.disclose is not None
