@@ -17,9 +17,9 @@ func TestChecksumKeepsItsStoredFormat(t *testing.T) {
 		INSERT INTO events VALUES ('shared:7', 7, 'CSQU3054383', 'received', 'port1', 'port1', 'carrier1', 'port1',
 			'2026-07-01 10:00Z', 'GTIN', '2026-07-01 09:00Z', '2026-07-01T11:00:00+02:00', 'NLRTM', 'RWG', '9811000', '042W',
 			'laden', '{1,2}', NULL, true, 'Müller', 'READABLE', '{shared:8}');
-		INSERT INTO holds VALUES ('shared:9', 'CSQU3054383', 'customs1', 'all', 'scan', 'READABLE');
+		INSERT INTO holds VALUES ('shared:9', 'CSQU3054383', 'customs1', 'all', 'scan', 'READABLE', 'port1');
 		INSERT INTO records VALUES ('booking', '', '{"a":1}', '{"a":1}', 3, 'carrier1:3', '2026-07-01 08:00Z');
-		UPDATE cursors SET checksum = CASE stream WHEN 'custody' THEN 281912900328770417 ELSE 814068129609320562 END`)
+		UPDATE cursors SET checksum = CASE stream WHEN 'custody' THEN 60876652766423440 ELSE 814068129609320562 END`)
 	require.Equal(t, []string{"true", "true"}, tables.queryRows(tables.sink.FormatChecksumQuery()))
 	require.Equal(t, []string{"3", "2"}, tables.queryRows("SELECT schema_version::text FROM cursors ORDER BY stream"))
 }

@@ -61,13 +61,13 @@ func TestSinkCopiesTheCustodyRowsOfSchemaVersion1Again(t *testing.T) {
 	require.Equal(t, []string{"3"}, tables.queryRows("SELECT schema_version::text FROM cursors WHERE stream = 'custody'"))
 }
 
-func TestSinkAddsInYardSinceToSchemaVersion2AndKeepsItsRecords(t *testing.T) {
+func TestSinkAddsColumnsToSchemaVersion2AndKeepsItsRecords(t *testing.T) {
 	tables, stopSink := startFilledSink(t)
 	stopSink()
 	const recordVersionsQuery = "SELECT xmin::text FROM records ORDER BY key"
 	recordVersions := tables.queryRows(recordVersionsQuery)
 	tables.executeStatements("ALTER TABLE containers DROP in_yard_since, ADD note text DEFAULT 'new'; " +
-		"UPDATE containers SET note = 'kept'; UPDATE cursors SET schema_version = 2")
+		"ALTER TABLE holds DROP site; UPDATE containers SET note = 'kept'; UPDATE cursors SET schema_version = 2")
 	tables.startSink()
 	tables.waitUntilEqualToAPI(3)
 	require.Equal(t, []string{"kept"}, tables.queryRows("SELECT note FROM containers WHERE in_yard_since = held_since"))
@@ -101,7 +101,8 @@ const (
 		"VALUES ('shared:1', 'CSQU3054383', 'customs1', 'all');"
 	// downgradeStatements give the tables of release 0.4.0.
 	downgradeStatements = "ALTER TABLE cursors DROP IF EXISTS checksum, DROP IF EXISTS is_staged; " +
-		"ALTER TABLE containers DROP IF EXISTS in_yard_since; UPDATE cursors SET schema_version = 1;"
+		"ALTER TABLE containers DROP IF EXISTS in_yard_since; ALTER TABLE holds DROP IF EXISTS site; " +
+		"UPDATE cursors SET schema_version = 1;"
 )
 
 func TestSinkRemovesAHoldThatARestoreAddsWithDisabledTriggers(t *testing.T) {

@@ -65,7 +65,7 @@ func newSQLTables(schema, prefix string) sqlTables {
 		"events": newSQLTable(schema, prefix+"events", "position", `entry_index container action origin holder giver
 			receiver commit_time event_type event_time event_time_text location facility vessel voyage load seals remark
 			with_outside_party outside_party details_access corrected_by`),
-		"holds":   newSQLTable(schema, prefix+"holds", "position", "container issuer scope reason details_access"),
+		"holds":   newSQLTable(schema, prefix+"holds", "position", "container issuer scope reason details_access site"),
 		"records": newSQLTable(schema, prefix+"records", "key raw_key", "value document version position time"),
 	}
 }
@@ -142,8 +142,8 @@ func (t sqlTables) queueChanges(batch *pgx.Batch, entries []*nerovav1.Entry, tab
 				event.Location, event.Facility, event.Vessel, event.Voyage, event.Load, event.Seals, event.Remark,
 				event.WithOutsideParty, event.OutsideParty, event.DetailsAccess, event.CorrectedBy)...)
 		case hold != nil:
-			batch.Queue(table.upsert,
-				convertArguments(change.Key, change.Container, hold.Issuer, hold.Scope, hold.Reason, hold.DetailsAccess)...)
+			batch.Queue(table.upsert, convertArguments(change.Key, change.Container, hold.Issuer, hold.Scope, hold.Reason,
+				hold.DetailsAccess, hold.Site)...)
 		default:
 			row, last := change.Summary, change.Summary.LastEvent
 			batch.Queue(table.upsert, convertArguments(change.Key, row.Holder, row.Owner, row.State, row.HeldSince,

@@ -23,7 +23,7 @@ var schemaStatements string
 var streamTables = map[string][]string{custodyStream: {"containers", "events", "holds"}, recordsStream: {"records"}}
 
 // schemaVersions identifies each stream's tables in schema.sql, and the meaning of their rows. Version 1 has no
-// checksums, and its nodes derived other custody rows from the same entries. Version 2 has no in_yard_since.
+// checksums, and its nodes derived other custody rows from the same entries. Version 2 lacks in_yard_since and site.
 var schemaVersions = map[string]int{custodyStream: 3, recordsStream: 2}
 
 // loadCursor runs in a transaction. It creates the tables unless the schema has cursors, and fails if any other exists.
@@ -51,6 +51,9 @@ func (s *postgresSession) loadCursor(ctx context.Context) error {
 	}
 	if err == nil && s.stream == custodyStream {
 		err = s.addMissingColumns(ctx, "containers", "in_yard_since timestamptz")
+	}
+	if err == nil && s.stream == custodyStream {
+		err = s.addMissingColumns(ctx, "holds", "site text")
 	}
 	if err == nil {
 		err = s.loadWriteOrder(ctx)

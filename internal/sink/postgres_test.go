@@ -17,6 +17,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/sink"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -79,7 +80,7 @@ const allRowsQuery = `
 		(extract(epoch FROM held_since) * 1000)::bigint,
 		coalesce(extract(epoch FROM in_yard_since) * 1000, 0)::bigint) FROM containers
 	UNION ALL SELECT format('%s|%s|%s|%s|%s', position, container, event_type, event_time_text, voyage) FROM events
-	UNION ALL SELECT format('%s|%s|%s', position, container, reason) FROM holds
+	UNION ALL SELECT format('%s|%s|%s|%s', position, container, reason, site) FROM holds
 	UNION ALL SELECT format('%s|%s|%s', encode(coalesce(nullif(raw_key, ''), convert_to(key, 'UTF8')), 'hex'),
 		encode(value, 'hex'), version) FROM records`
 
@@ -92,7 +93,7 @@ func (d *database) listExpectedRows() (rows []string) {
 		rows = append(rows, fmt.Sprintf("%s|%s|%s|%s|%s|%s|%d|%d", row.Container, row.Holder, row.GetOwner(), row.GetState(),
 			row.GetVoyage(), row.LastEvent.Position, row.HeldSince.AsTime().UnixMilli(), row.InYardSince.AsTime().UnixMilli()))
 		for _, hold := range row.Holds {
-			rows = append(rows, fmt.Sprintf("%s|%s|%s", hold.Position, row.Container, hold.Reason))
+			rows = append(rows, fmt.Sprintf("%s|%s|%s|%s", hold.Position, row.Container, hold.Reason, hold.Site))
 		}
 		history, err := reader.GetHistory(ctx, &nerovav1.GetHistoryRequest{Container: row.Container})
 		require.NoError(d.t, err)
@@ -187,6 +188,28 @@ func TestTablesFollowCorrectionsRestartsGovernanceAndRestores(t *testing.T) {
 	require.NoError(t, sandbox.StartAndWait(t.Context(), node))
 	tables.waitUntilEqualToAPI(6)
 	require.Equal(t, []string{"Acme"}, tables.queryRows("SELECT document->>'shipper' FROM records"))
+}
+
+func TestTablesFollowTheOperatorAndShowTheSiteOfAHold(t *testing.T) {
+	t.Parallel()
+	tables := openDatabase(t)
+	sandbox := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion6})
+	newClient := func(index int) *client.Client { return clustertest.NewClient(t, sandbox.Companies[index]) }
+	owner, lessee, customs, number := newClient(0), newClient(1), newClient(3), clustertest.FormatContainerNumber(1)
+	tables.sink.Reader = lessee
+	tables.startSink()
+	clustertest.Commit(t, owner, client.Register(&client.Custody{Container: number}),
+		client.AssignOperator(&client.Custody{Container: number, To: "carrier2"}))
+	clustertest.Commit(t, customs,
+		client.Hold(&client.Custody{Container: number, HoldSite: "port1", Remark: "scan", Visibility: "public"}))
+	clustertest.Commit(t, lessee, client.AcceptOperator(&client.Custody{Container: number}))
+	tables.waitUntilEqualToAPI(3)
+	const query = "SELECT owner || ' ' || site FROM containers JOIN holds USING (container)"
+	require.Equal(t, []string{"carrier2 port1"}, tables.queryRows(query))
+
+	clustertest.Commit(t, lessee, client.EndOperator(&client.Custody{Container: number}))
+	tables.waitUntilEqualToAPI(3)
+	require.Equal(t, []string{"carrier1 port1"}, tables.queryRows(query))
 }
 
 func TestRecordsKeepWhatPostgresCannotRepresent(t *testing.T) {

@@ -63,7 +63,8 @@ CREATE TABLE holds (
     issuer text NOT NULL,
     scope text NOT NULL,
     reason text,
-    details_access text
+    details_access text,
+    site text
 );
 
 -- PostgreSQL's text cannot hold U+0000. key has U+FFFD instead, and raw_key, which is otherwise empty, the exact bytes.

@@ -20,6 +20,7 @@ interface Operation {
   outside_party?: string;
   remark?: string;
   hold_scope?: string;
+  hold_site?: string;
   offer_expiry?: string;
   reverse?: boolean;
   reference?: string;
@@ -65,7 +66,11 @@ interface Container {
   outside_party?: string;
   with_outside_party: boolean;
   offer?: { position: string; to: string; expiry: string };
-  holds: { position: string; issuer: string; reason?: string; scope?: string; details_access: DetailsAccess }[];
+  holds: {
+    position: string; issuer: string; reason?: string; scope?: string; site?: string; details_access: DetailsAccess;
+  }[];
+  operator?: string;
+  assignment?: { position: string; assigner: string; to: string; expiry: string; uncertain: boolean };
   requests: { position: string; receiver: string; expiry: string }[];
   owner?: string;
   state?: string;

@@ -4,6 +4,9 @@ import { createElement, createFieldList } from "./dom.js";
 import { describeAccess, formatTime } from "./format.js";
 import { createContainerLink, createEntryLink } from "./routes.js";
 
+const UNCERTAIN_OPERATOR_NOTICE = "An offline recovery can have lost the acceptance of this assignment. "
+  + "No company reads the details as the operator until it is accepted or cancelled.";
+
 /**
  * @param {string | undefined} name
  * @param {boolean} isWithOutsideParty
@@ -17,14 +20,20 @@ function describeHolder(container) {
   return container.holder ? `In the custody of ${container.holder}` : "Its registration was annulled";
 }
 
+/** @param {string | undefined} site A company, or "role:" and a role. */
+export function describeSite(site) {
+  return site?.replace(/^role:/, "companies with the role ");
+}
+
 /**
- * Returns the open offer and the open requests.
+ * Returns the open offer, the open requests and the open assignment.
  * @param {Container} container
  */
-function listPendingTransfers({ offer, requests }) {
+function listUnanswered({ offer, requests, assignment }) {
   return [
     ...offer ? [{ ...offer, title: `Offered to ${offer.to}` }] : [],
     ...requests.map((request) => ({ ...request, title: `${request.receiver} reports that it received it` })),
+    ...assignment ? [{ ...assignment, title: `${assignment.assigner} names ${assignment.to} as operator` }] : [],
   ];
 }
 
@@ -32,7 +41,11 @@ function listPendingTransfers({ offer, requests }) {
 function createHoldNotice(hold) {
   return createElement("div", "notice bad",
     createElement("strong", "", `Customs hold by ${hold.issuer}`), " ", createEntryLink(hold.position),
-    createFieldList([["Blocks", hold.scope === "all" ? "every move" : hold.scope], ["Reason", hold.reason]]),
+    createFieldList([
+      ["Blocks", hold.scope === "all" ? "every move" : hold.scope],
+      ["Only at", describeSite(hold.site)],
+      ["Reason", hold.reason],
+    ]),
     createElement("p", "muted", describeAccess(hold.details_access)));
 }
 
@@ -44,23 +57,26 @@ export function createCustodySummary(container) {
     createFieldList([
       ["With outside party", describeOutsideParty(container.outside_party, container.with_outside_party)],
       ["Previous custody", container.previous_holder],
+      ["Operator", container.operator],
       ["Customs hold", !container.holds.length && "none"],
       ["Version", String(container.version)],
     ]),
     ...container.holds.map(createHoldNotice),
-    ...listPendingTransfers(container).map(({ title, position, expiry }) => createElement("div", "notice warning",
+    ...listUnanswered(container).map(({ title, position, expiry }) => createElement("div", "notice warning",
       createElement("strong", "", title), " ", createEntryLink(position),
       createFieldList([["Needs an answer by", formatTime(expiry)]]))),
+    ...container.assignment?.uncertain ? [createElement("p", "notice bad", UNCERTAIN_OPERATOR_NOTICE)] : [],
   ];
 }
 
 /** @param {Container} container */
 export function createContainerRow(container) {
-  const issuers = [...new Set(container.holds.map((hold) => hold.issuer))].join(", ");
+  const holds = container.holds.map(({ issuer, site }) => [issuer, describeSite(site)].filter(Boolean).join(" at "));
+  const issuers = [...new Set(holds)].join(", ");
   return createElement("li", "", createContainerLink(container.container),
     createElement("span", "muted", describeHolder(container)),
     issuers && createElement("span", "badge bad", `Customs hold by ${issuers}`),
-    ...listPendingTransfers(container).map(({ title, expiry }) =>
+    ...listUnanswered(container).map(({ title, expiry }) =>
       createElement("span", "badge warning", `${title}, expires ${formatTime(expiry)}`)));
 }
 

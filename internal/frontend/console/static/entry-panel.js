@@ -39,7 +39,7 @@ export function showEntry(entry, json) {
       ["Evidence", accused && createElement("strong", "bad", `${accused} signed conflicting messages`)],
       ["Outcome", describeOutcome(entry)],
       ["From", entry.giver],
-      ["To", entry.receiver ?? entry.transaction?.disclose?.to],
+      ["To", entry.receiver ?? (entry.transaction?.disclose ?? entry.transaction?.assign_operator)?.to],
       [accused ? "Reported by" : "Entered by", entry.origin],
       ["Credential", entry.credential],
       ["Commit time", entry.time && formatTime(entry.time)],

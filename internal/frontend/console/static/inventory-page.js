@@ -76,7 +76,7 @@ function createInventoryRow(container) {
     ["Last event", event?.event_type],
     ["Event time", event?.event_time && formatTime(event.event_time)],
     ["With outside party", describeOutsideParty(container.outside_party, container.with_outside_party)],
-    ["Owner", container.owner],
+    [container.operator ? "Operator" : "Owner", container.owner],
   ]), createElement("p", "muted", event && describeAccess(event.details_access)));
   return row;
 }

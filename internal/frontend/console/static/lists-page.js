@@ -8,6 +8,7 @@ import { showListPanels } from "./list-panel.js";
 const LISTS = [
   { id: "offers", title: "Offers that wait for your answer", getFilter: (company) => ({ offered_to: company }) },
   { id: "requests", title: "Receivers' reports to confirm", getFilter: (holder) => ({ holder, requested: "true" }) },
+  { id: "assignments", title: "Assignments to you as operator", getFilter: (company) => ({ assigned_to: company }) },
   { id: "corrections", title: "Open corrections", path: "corrections", getFilter: () => ({}) },
   { id: "own-holds", title: "Customs holds in your custody", getFilter: (holder) => ({ holder, on_hold: "true" }) },
   { id: "all-holds", title: "All customs holds", getFilter: () => ({ on_hold: "true" }) },

@@ -1,7 +1,7 @@
 // The items of a container's history. Each shows its own state and names the entry that it answers, because the
 // entry that changed it need not be its neighbour.
 
-import { describeOutsideParty } from "./custody.js";
+import { describeOutsideParty, describeSite } from "./custody.js";
 import { createElement, createFieldList } from "./dom.js";
 import { findLink, getOperation } from "./entry.js";
 import { describeAccess, formatIdentifier, formatTime } from "./format.js";
@@ -15,6 +15,8 @@ const ACTION_TITLES = {
   correction_declined: "Refusal", annulment_approved: "Approval of an annulment", annulled: "Annulment",
   received: "Handoff reported by the receiver", requested: "Receiver's report", retracted: "Retraction",
   carried_over: "Carry-over to new rules", disclosed: "Disclosure",
+  operator_assigned: "Operator assignment", operator_accepted: "New operator",
+  operator_cancelled: "Cancelled assignment", operator_ended: "End of the operator",
 };
 
 /** @type {Record<string, string>} */
@@ -67,6 +69,7 @@ export function createEventDetails(entry) {
     ...(event.seals ?? []).map((seal) => /** @type {[string, string]} */ (["Seal", seal])),
     ["Outside party", describeOutsideParty(event.outside_party, isWithOutsideParty)],
     ["Blocks", operation.hold_scope === "all" && "every move"],
+    ["Only at", describeSite(operation.hold_site)],
     ["Expiry", operation.offer_expiry && formatTime(operation.offer_expiry)],
     ["Removes", operation.clear_fields?.map(formatIdentifier).join(", ")],
   ]);
@@ -86,11 +89,13 @@ export function createTimelineItem(entry, isStatusExpected) {
   const isRefusedCorrection = entry.result?.action === "correction_declined";
   const reference = isRefusedCorrection ? getOperation(entry).reference : findLink(entry, "reference");
   const corrections = status?.corrected_by.filter((position) => position !== status.changed_by) ?? [];
+  const recipient = !entry.giver && getOperation(entry).to;
   const item = createElement("li", status?.state && !STATE_CLASSES[status.state] ? "ineffective" : "",
     createElement("p", "title",
       createElement("strong", "", getActionTitle(entry)),
       entry.giver && ` ${entry.giver} → ${entry.receiver ?? ""}`,
-      entry.result?.action === "disclosed" && ` to ${getOperation(entry).to ?? ""}`,
+      recipient && ` to ${recipient}`,
+      entry.result?.action === "operator_accepted" && ` ${entry.origin ?? ""}`,
       ...reference ? [" for ", createEntryLink(reference)] : [], " ", createStateBadge(entry)),
     createEventDetails(entry),
     createElement("p", "muted source", createEntryLink(entry.position),
