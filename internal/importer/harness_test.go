@@ -12,6 +12,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -64,7 +65,11 @@ type members struct {
 }
 
 func startMembers(t *testing.T) *members {
-	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	return startMembersWithRules(t, consortium.DefaultRuleVersion)
+}
+
+func startMembersWithRules(t *testing.T, ruleVersion int) *members {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	connect := func(index int) *client.Client { return clustertest.NewClient(t, started.Companies[index]) }
 	return &members{Cluster: started, carrier: connect(0), rival: connect(1), port: connect(2), customs: connect(3)}
 }

@@ -101,7 +101,7 @@ def check_against_api(verified: VerifiedEntry, client: Client) -> None:
     assert (payload.event_time.isoformat() if payload.event_time else "") == expected.event_time
     assert (f"shared:{payload.reference_index}" if payload.reference_index else "") == expected.reference
     assert set(payload.clear_fields) == set(expected.clear_fields)
-    assert payload.blocks_all_moves == (expected.hold_scope == "all")
+    assert (payload.blocks_all_moves, payload.hold_site) == (expected.hold_scope == "all", expected.hold_site)
     assert payload.with_outside_party == entry.with_outside_party
     assert payload.details == convert_details(expected, entry.details_access)
 

@@ -1,6 +1,7 @@
 package custodyquery_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
@@ -53,6 +55,10 @@ type randomRun struct {
 	// entries holds the committed operations, and position the last of them.
 	entries  []sentEntry
 	position string
+	// hasOperators adds the operations on the operator, and ownerCopies. Those start with the feed of an owner, and so
+	// have only some rows.
+	hasOperators bool
+	ownerCopies  []*feedCopy
 }
 
 type sentEntry struct{ sender, container, position string }
@@ -98,6 +104,10 @@ func (r *randomRun) runRandomStep() {
 		return
 	}
 	require.NoError(r.t, err)
+	if r.hasOperators && r.random.IntN(4) == 0 {
+		r.changeOperator(container)
+		return
+	}
 	earlier := r.entries[max(0, len(r.entries)-1-r.random.IntN(8))]
 	reference := &client.Custody{Container: earlier.container, Reference: earlier.position}
 	switch choice := r.random.IntN(30); {
@@ -127,6 +137,22 @@ func (r *randomRun) runRandomStep() {
 	default:
 		for _, voter := range r.ListCompanyNames()[1:] {
 			r.submitOperation(voter, number, client.Annul(&client.Custody{Container: number}))
+		}
+	}
+}
+
+// changeOperator ends or replaces the operator of container, and lets ownerCopies lag behind some of those changes.
+func (r *randomRun) changeOperator(container *nerovav1.Container) {
+	number, assignee := container.Container, drawItem(r.random, observer, "port1", "carrier2")
+	r.updateCopy(drawItem(r.random, r.ownerCopies...))
+	if container.Operator != "" && r.random.IntN(3) == 0 {
+		r.submitOperation(container.Operator, number, client.EndOperator(&client.Custody{Container: number}))
+		return
+	}
+	for _, sender := range []string{cmp.Or(container.Operator, container.Holder), observer} {
+		if r.submitOperation(sender, number, client.AssignOperator(&client.Custody{Container: number, To: assignee})) != "" {
+			r.submitOperation(assignee, number, client.AcceptOperator(&client.Custody{Container: number}))
+			return
 		}
 	}
 }
@@ -284,6 +310,9 @@ func (r *randomRun) checkViews() {
 			require.Contains(r.t, allRows, key, "%+v", copied.feedFilter)
 		}
 	}
+	for _, copied := range r.ownerCopies {
+		require.Subset(r.t, slices.Collect(maps.Keys(allRows)), slices.Collect(maps.Keys(r.updateCopy(copied).rows)))
+	}
 	r.checkActionFilters()
 	r.checkListFilters()
 	for _, filter := range r.filters {
@@ -318,12 +347,13 @@ func (r *randomRun) restartObserver() {
 }
 
 func TestListsFeedsAndWatchesAgreeOnRandomHistories(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed, ruleVersion := range []int{consortium.RuleVersion5, consortium.RuleVersion5, consortium.RuleVersion6} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &randomRun{
-				Cluster: clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}), t: t,
-				random: rand.New(rand.NewPCG(seed, 0)), clients: map[string]*client.Client{},
+				Cluster: clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion}), t: t,
+				random: rand.New(rand.NewPCG(uint64(seed), 0)), clients: map[string]*client.Client{},
+				hasOperators: ruleVersion >= consortium.RuleVersion6,
 				filters: []feedFilter{
 					{}, {container: clustertest.FormatContainerNumber(0)}, {party: observer}, {party: "port1"},
 					{party: customs}, {owner: observer}, {owner: "port1"}, {action: "held released"},
@@ -331,6 +361,10 @@ func TestListsFeedsAndWatchesAgreeOnRandomHistories(t *testing.T) {
 			}
 			for _, company := range r.Companies {
 				r.clients[company.Name] = clustertest.NewClient(t, company)
+				if r.hasOperators {
+					r.ownerCopies = append(r.ownerCopies,
+						&feedCopy{feedFilter: feedFilter{owner: company.Name}, rows: map[string]string{}})
+				}
 			}
 			keyDirectory := filepath.Join(filepath.Dir(r.Companies[0].ProfileFile), "common", "encryption-keys")
 			require.NoError(t, os.Rename(keyDirectory, keyDirectory+".removed"))
