@@ -76,11 +76,12 @@ type connectionGroup struct {
 
 func newLinkSession(first *connection, ownHello hello, handler LinkHandler) *linkSession {
 	state, _ := first.socket.getTCPState()
+	roundTrip := state.minRoundTrip + 2*first.getCondition().Delay // The kernel does not see an injected delay.
 	s := &linkSession{
 		first: first, ownHello: ownHello, handler: handler, started: make(chan struct{}),
 		dialSlots:    make(chan struct{}, maxConcurrentDialCount),
 		inboundLimit: rate.NewLimiter(inboundByteRate, inboundByteRate/8),
-		startTime:    time.Now(), core: link.NewSession(0, state.minRoundTrip, rand.Uint64),
+		startTime:    time.Now(), core: link.NewSession(0, roundTrip, rand.Uint64),
 	}
 	s.groups[link.Control].dialedCount = 1
 	s.registerLocked(link.Control, first)
