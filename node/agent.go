@@ -17,7 +17,7 @@ func (n *node) openLeadership() {
 	n.blockClock.GetTime() // Steps are measured from the first reading.
 	n.leadership = leadership.NewMonitor(leadership.MonitorOptions{
 		Config: n.Config, Service: n.service, Log: n.log, Mesh: n.mesh, Link: n.link, GetAgent: n.agent.Load,
-		ReachesRelays: n.router.ReachesRelays, RecordUtilization: n.pipeline.RecordUtilization,
+		ReachesRelays: n.router.ReachesRelays, RecordUtilization: n.pipeline.GetMeter().RecordUtilization,
 		IsDiskFull: n.disks.IsOwnDiskFull, Logger: n.Logger,
 	})
 }
@@ -35,10 +35,9 @@ func (n *node) startAgent(term uint64) {
 			GetKeys: func(config *consortium.Config) []ed25519.PrivateKey { return n.keys.WaitForEpochKeys(ctx, config) },
 			Engines: n.Extensions.ListGlobalEngines(),
 			Nonce:   systemRandom{}.Uint64(), Interceptor: interceptor, Logger: n.Logger,
-			GetEntryInterval: n.pipeline.GetPacingInterval,
-			GetSaturation:    n.pipeline.GetSaturation,
-			GetProposedCost:  n.pipeline.GetProposedCost,
-			CostModel:        contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.router.GetLinkStatus,
+			GetQueueing:     n.pipeline.GetQueueing,
+			GetProposedCost: n.pipeline.GetProposedCost,
+			CostModel:       contract.NewCostModel(n.Extensions.ListContracts()...), GetLinkStatus: n.router.GetLinkStatus,
 			GetWallTime: n.blockClock.GetTime, FindLastCheckpoint: n.router.FindServedCheckpoint,
 			GetCheckedSlot: n.generation.GetSlotReader(), IsReplayPaused: n.skipper.IsReplayPaused,
 			Stages: n.pipeline.GetStages(),

@@ -39,7 +39,10 @@ func (n *node) openCompanyLog() (err error) {
 			n.stageMetrics.ObserveStep(stage.LogSync, duration)
 			n.Budget.RecordCommit(duration)
 		},
-		ObserveDiskWrite: func(duration time.Duration) { n.stageMetrics.ObserveStep(stage.DiskWrite, duration) },
+		ObserveDiskWrite: func(duration time.Duration) {
+			n.stageMetrics.ObserveStep(stage.DiskWrite, duration)
+			n.pipeline.GetMeter().RecordDiskWrite(time.Now(), duration)
+		},
 	})
 	if err != nil {
 		return err

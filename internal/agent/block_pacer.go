@@ -3,24 +3,8 @@ package agent
 import "time"
 
 const (
-	// These bound the time from one block to the next while batches wait. See
-	// getInterval and journal/block-pacing.md.
-	minBlockInterval = 5 * time.Millisecond
-	maxBlockInterval = 25 * time.Millisecond
-	// saturatedBlockDelay is added on saturated processors. The sum is below baseMedianLimit, so the other companies
-	// need not know of it. See journal/utilization-pacing.md.
-	saturatedBlockDelay = 20 * time.Millisecond
-	// entryIntervalsPerBlock scales Options.GetEntryInterval.
-	entryIntervalsPerBlock = 5
-	// Slots overlap if a decision takes longer than overlapCommitCount local
-	// commits. They then start every commitsPerBlock commits.
-	overlapCommitCount = 8
-	commitsPerBlock    = 2
-	// blocksPerRoundTrip limits the slots, and so the control messages, on long or congested links.
-	blocksPerRoundTrip = 10
-	// maxUndecidedSlotCount is more than those can fill. It shows that votes are waiting for their links.
+	// maxUndecidedSlotCount is the number of slots from which hasVoteBacklog holds.
 	maxUndecidedSlotCount = 32
-
 	// targetExecutionDelay is how long a decided block should wait for execution while spare capacity is in use.
 	targetExecutionDelay = 40 * time.Millisecond
 	// maxOpenWeight limits one origin's batches in uncertified slots.
@@ -35,17 +19,13 @@ type timedSlot struct {
 	openWeight int64
 }
 
-// blockPacer decides when the company proposes, and how much.
+// blockPacer tracks the company's proposals, and decides how much it proposes.
 type blockPacer struct {
 	*clock
-	getEntryInterval func() time.Duration
-	getSaturation    func() float64
-	proposedAt       time.Duration
+	proposedAt time.Duration
 	// open holds the company's proposals that are not settled, of which decidedCount are decided.
 	open         []timedSlot
 	decidedCount int
-	// decisionLatency is the time from a proposal to its decision.
-	decisionLatency movingAverage
 	// openWeightLimit is the weight in uncertified slots from which an origin's batches wait.
 	openWeightLimit int64
 }
@@ -57,9 +37,7 @@ func (p *blockPacer) recordProposal(slot uint64, openWeight int64) {
 
 func (p *blockPacer) recordProgress(decidedSlot, settledSlot uint64) {
 	for ; p.decidedCount < len(p.open) && p.open[p.decidedCount].slot <= decidedSlot; p.decidedCount++ {
-		decided := &p.open[p.decidedCount]
-		decided.decidedAt = p.now
-		p.decisionLatency.observe(p.now - decided.proposedAt)
+		p.open[p.decidedCount].decidedAt = p.now
 	}
 	for ; p.decidedCount > 0 && p.open[0].slot <= settledSlot; p.decidedCount-- {
 		p.adjustWeightLimit(p.open[0])
@@ -85,40 +63,7 @@ func (p *blockPacer) adjustWeightLimit(settled timedSlot) {
 // discardProposals forgets the slots of a view that has ended.
 func (p *blockPacer) discardProposals() { p.open, p.decidedCount = nil, 0 }
 
-// pollInterval reports whether the next block may be proposed, and otherwise schedules a Step for it.
-func (p *blockPacer) pollInterval(commitLatency time.Duration, latency latencyEstimate, isCongested bool) bool {
-	linkInterval := latency.roundTrip / blocksPerRoundTrip
-	if isCongested || len(p.open)-p.decidedCount >= maxUndecidedSlotCount {
-		linkInterval = maxBlockInterval + latency.roundTrip/2
-	}
-	interval := p.getInterval(commitLatency)
-	if p.getSaturation != nil {
-		interval += time.Duration(p.getSaturation() * float64(saturatedBlockDelay))
-	}
-	return p.pollDeadline(p.proposedAt + max(interval, linkInterval, latency.pacing))
-}
-
-// getMinInterval returns the least time between two blocks.
-func (p *blockPacer) getMinInterval() time.Duration {
-	if p.getEntryInterval == nil {
-		return minBlockInterval
-	}
-	return min(max(entryIntervalsPerBlock*p.getEntryInterval(), minBlockInterval), maxBlockInterval)
-}
-
-// getInterval returns how long the next block waits after the last one.
-//
-// Between nearby companies it waits for the last one's decision. Each company
-// then has one record in flight, so no vote waits for another, and the batches
-// that arrive with the deciding votes are proposed at once. Between distant
-// companies that would add the network's delays to each batch, so slots overlap.
-func (p *blockPacer) getInterval(commitLatency time.Duration) time.Duration {
-	if p.decidedCount == len(p.open) {
-		return p.getMinInterval()
-	}
-	decisionLatency := max(p.decisionLatency.value, p.now-p.open[p.decidedCount].proposedAt)
-	if p.decisionLatency.value == 0 || decisionLatency > overlapCommitCount*commitLatency {
-		return min(max(commitsPerBlock*commitLatency, p.getMinInterval()), maxBlockInterval)
-	}
-	return maxBlockInterval
+// hasVoteBacklog reports more undecided slots than the intervals can fill, which shows that votes wait for their links.
+func (p *blockPacer) hasVoteBacklog() bool {
+	return len(p.open)-p.decidedCount >= maxUndecidedSlotCount
 }

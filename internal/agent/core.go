@@ -83,11 +83,9 @@ type Options struct {
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it. The default is time.Now.
 	GetWallTime func() time.Time
-	// GetEntryInterval, unless nil, returns the pacing interval of the company's log entries. Its blocks are
-	// entryIntervalsPerBlock times as far apart.
-	GetEntryInterval func() time.Duration
-	// GetSaturation, unless nil, returns the fraction of saturatedBlockDelay that is added to that time.
-	GetSaturation func() float64
+	// GetQueueing, unless nil, returns the node's queueing delay, from which package pacing derives the intervals of
+	// batches and blocks.
+	GetQueueing func() time.Duration
 	// GetProposedCost, unless nil, returns the cost of the company's requests that will precede its next record in the
 	// log, and are in no batch yet.
 	GetProposedCost func() int64
@@ -121,9 +119,6 @@ type Frame struct {
 type Output struct {
 	// Record, unless nil, is proposed to the company log after all earlier ones.
 	Record []byte
-	// HasVote reports that messages wait for Record. A batch that its log entry
-	// forms shares their frame to the proposer.
-	HasVote bool
 	// BatchInterval is the least time between two batches of the company.
 	BatchInterval time.Duration
 	// CertifiedSize, unless 0, is the size of an applied checkpoint that has a
@@ -175,6 +170,9 @@ func NewCore(options Options) *Core {
 	}
 	if options.GetWallTime == nil {
 		options.GetWallTime = time.Now
+	}
+	if options.GetQueueing == nil {
+		options.GetQueueing = func() time.Duration { return 0 }
 	}
 	if options.GetLinkStatus == nil {
 		options.GetLinkStatus = func(string) link.Status { return link.Status{} }
@@ -320,7 +318,6 @@ func (c *Core) Step(now time.Duration) (Output, error) {
 	} else {
 		c.epoch.step()
 		if !c.epoch.shouldDeferRecord() {
-			c.output.HasVote = c.log.isNextAwaited()
 			c.output.Record = c.log.takeRecord(now, c.epoch.config.Epoch)
 		}
 		c.epoch.flushFrames()

@@ -114,9 +114,7 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		clock: &e.clock, peers: e.group, pool: pool, sequence: e.sequence,
 		allowances: make([]originAllowance, memberCount),
 	}
-	e.pacer = blockPacer{
-		clock: &e.clock, getEntryInterval: e.options.GetEntryInterval, getSaturation: e.options.GetSaturation,
-	}
+	e.pacer = blockPacer{clock: &e.clock}
 	e.monitor = newProposerMonitor(e.group, pool, e.sequence)
 	e.host = &engineHost{
 		keyring: e.keyring, blocks: blocks, monitor: e.monitor, getWallTime: e.options.GetWallTime,

@@ -7,6 +7,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/internal/platform/pacing"
 )
 
 const (
@@ -26,12 +27,6 @@ const (
 	referenceBytes     = 24
 	// incarnationCost is what forgetting a peer's acknowledgements takes from its message budget.
 	incarnationCost = 20 * time.Millisecond
-
-	// A batch has a header and a signature, and each member acknowledges it to all others. So batches are formed
-	// at most batchesPerRoundTrip times in a round trip, and batchesPerBacklog times in the time that they wait.
-	batchesPerRoundTrip = 16
-	batchesPerBacklog   = 4
-	maxBatchInterval    = 100 * time.Millisecond
 )
 
 // peerReport is a peer's last heartbeat on the current connection.
@@ -103,6 +98,7 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 		resend.stalledAt, resend.delay = e.now, 0
 	}
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
+	heartbeat.Queueing = min(max(heartbeat.Queueing, 0), pacing.MaxQueueing)
 	*report = peerReport{
 		Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now,
 		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch,
@@ -140,17 +136,6 @@ func (e *epoch) exchangeHeartbeats() {
 	}
 }
 
-// computeBatchInterval returns Output.BatchInterval.
-func (e *epoch) computeBatchInterval() time.Duration {
-	latency := e.group.latency
-	interval := latency.roundTrip / batchesPerRoundTrip
-	if own := e.batches.sender.getOwnData().signed; len(own) > 0 {
-		backlog := e.now - own[0].arrivedAt - 2*latency.getDecisionTime() - baseMedianLimit
-		interval = max(interval, backlog/batchesPerBacklog)
-	}
-	return max(min(interval, maxBatchInterval), latency.pacing).Truncate(time.Millisecond)
-}
-
 func (e *epoch) sendHeartbeat(recipient *peer) {
 	if !recipient.isConnected {
 		return
@@ -161,6 +146,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot,
 		HasUnappliedSlot: e.view.HighestSlot > e.weaver.applied.Slot,
 		CommitLatency:    e.log.latency.value, IsCongested: e.group.isCongested(), LacksSigningKey: e.signer == nil,
+		Queueing: e.options.GetQueueing(),
 	}
 	if !recipient.isObserver {
 		heartbeat.HeldBatchNumbers = e.batches.pool.getHeldNumbers(recipient.index)

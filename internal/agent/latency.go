@@ -57,7 +57,7 @@ func (m *roundTripMeter) getUpperEstimate(now time.Duration) time.Duration {
 
 // latencyEstimate describes the slowest member of the fastest quorum, so neither the proposer nor any f companies
 // can inflate it. pacing is the result of computePacing.
-type latencyEstimate struct{ roundTrip, commit, pacing time.Duration }
+type latencyEstimate struct{ roundTrip, commit, queueing, pacing time.Duration }
 
 // getDecisionTime returns the expected time from a batch's creation to its decision.
 func (l latencyEstimate) getDecisionTime() time.Duration {
@@ -74,13 +74,13 @@ func (g *peerGroup) getCongestionDelay() time.Duration {
 }
 
 func (g *peerGroup) estimateLatency(ownCommitLatency time.Duration) {
-	roundTrips, commits := []time.Duration{0}, []time.Duration{ownCommitLatency}
+	roundTrips, commits, queueings := []time.Duration{0}, []time.Duration{ownCommitLatency}, []time.Duration{0}
 	for _, other := range g.others {
 		if other.isConnected {
 			roundTrips = append(roundTrips, other.roundTrip.getUpperEstimate(g.now))
 		}
 		if other.report.isKnown {
-			commits = append(commits, other.report.CommitLatency)
+			commits, queueings = append(commits, other.report.CommitLatency), append(queueings, other.report.Queueing)
 		}
 	}
 	selectQuorumValue := func(values []time.Duration) time.Duration {
@@ -88,5 +88,6 @@ func (g *peerGroup) estimateLatency(ownCommitLatency time.Duration) {
 		return values[min(len(values), g.config.GetQuorum())-1]
 	}
 	g.latency.roundTrip, g.latency.commit = selectQuorumValue(roundTrips), selectQuorumValue(commits)
+	g.latency.queueing = selectQuorumValue(queueings)
 	g.latency.pacing = g.computePacing(g.latency.roundTrip, len(roundTrips))
 }

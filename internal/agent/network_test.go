@@ -114,9 +114,7 @@ type company struct {
 	paddingBytes int
 	// entryDuration is the time that the shared lane takes for each entry.
 	entryDuration time.Duration
-	// minCommitInterval applies from the next startAgent.
-	minCommitInterval time.Duration
-	saturation        float64
+	queueing      time.Duration
 	// core is nil while the company has no leader.
 	core        *agent.Core
 	stepAt      time.Duration
@@ -322,9 +320,8 @@ func (c *company) startAgent() {
 		Interceptor: byzantine.New(
 			func() fault.Byzantine { return c.behavior },
 		),
-		GetEntryInterval: func() time.Duration { return c.minCommitInterval },
-		GetSaturation:    func() float64 { return c.saturation },
-		GetLinkStatus:    func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
+		GetQueueing:   func() time.Duration { return c.queueing },
+		GetLinkStatus: func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
 	}
 	if os.Getenv("NEROVA_TEST_LOG") != "" {
 		replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {

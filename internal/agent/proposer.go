@@ -18,7 +18,7 @@ func (e *epoch) proposeBlock() {
 	slot := e.view.HighestSlot + 1
 	if e.weaver.isEnding || e.sequence.getLastSlot()+1 != slot || !e.builder.hasWaitingBatch() ||
 		!e.engine.CanPropose() || !e.monitor.isQuorumResponsive() ||
-		!e.pacer.pollInterval(e.log.averageLatency.value, e.group.latency, e.group.areManyCongested()) {
+		!e.pollDeadline(e.pacer.proposedAt+e.computeBlockInterval()) {
 		return
 	}
 	if e.group.hasControlBacklog() {
@@ -39,7 +39,7 @@ func (e *epoch) proposeBlock() {
 	}
 	e.group.broadcastWithNextFrame(wire.KindOutline, block.encodeOutline(e.config))
 	e.pacer.recordProposal(slot, openWeight)
-	e.scheduleStep(e.now + e.pacer.getMinInterval())
+	e.scheduleStep(e.now + e.computeBlockInterval())
 }
 
 // checkProposer tells the other members whether the company suspects the proposer, and complains while f + 1 do. A

@@ -62,31 +62,6 @@ func TestUniformlySlowConsortiumKeepsItsProposer(t *testing.T) {
 	})
 }
 
-func TestProposerWithMinCommitIntervalSpacesItsBlocksAndIsKept(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		proposer := n.companies[0]
-		proposer.minCommitInterval = 5 * time.Millisecond
-		proposer.stopAgent()
-		proposer.startAgent()
-		n.runLoad(8*time.Second, 4*time.Millisecond, 2, 3)
-		n.requireSettled(time.Second)
-		n.requireView(0)
-		require.InDelta(t, 8*time.Second/(25*time.Millisecond), proposer.progress.Executed.Slot, 20)
-	})
-}
-
-func TestSaturatedProposerSpacesItsBlocksAndIsKept(t *testing.T) {
-	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		proposer := n.companies[0]
-		proposer.minCommitInterval, proposer.saturation = 5*time.Millisecond, 1
-		n.runLoad(4*time.Second, 4*time.Millisecond, 2, 3)
-		n.requireSettled(time.Second)
-		n.requireView(0)
-		require.InDelta(t, 4*time.Second/(45*time.Millisecond), proposer.progress.Executed.Slot, 10)
-	})
-}
-
 func TestFailedProposerPausesRequestsBriefly(t *testing.T) {
 	for name, fail := range map[string]func(*network){
 		"killed": func(n *network) { n.companies[0].stopAgent(); n.companies[1].stopAgent() },

@@ -19,8 +19,7 @@ const statusInterval = 50 * time.Millisecond
 type RunnerOptions struct {
 	Options
 	// Propose appends record to the company log after all earlier ones. It may lose it.
-	// hasVote is Output.HasVote.
-	Propose func(record []byte, hasVote bool)
+	Propose func(record []byte)
 	// HandleCertified takes each Output.CertifiedSize.
 	HandleCertified func(sharedSize uint64)
 	// Send sends frame to the agent of company. It may lose it.
@@ -290,7 +289,7 @@ func (r *Runner) takeFrames(queue *inbox, frames [][]byte) (_ [][]byte, isEmpty 
 
 func (r *Runner) performOutput(output Output, enqueueRead func(Read)) {
 	if output.Record != nil {
-		r.options.Propose(output.Record, output.HasVote)
+		r.options.Propose(output.Record)
 	}
 	for _, frame := range output.Frames {
 		r.options.Send(frame.To, frame.Class, frame.Data)

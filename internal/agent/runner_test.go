@@ -52,7 +52,7 @@ func startRunnerWithCheck(
 		Chain:            shared,
 		SetBatchInterval: func(time.Duration) {},
 		SetMembers:       func([]consortium.Member) {},
-		Propose: func(data []byte, _ bool) {
+		Propose: func(data []byte) {
 			if record, _ := agentlog.DecodeRecord(data); record.Barrier == 0 {
 				runner.HandleEvents(
 					agentlog.BarrierApplied{

@@ -137,6 +137,8 @@ type Heartbeat struct {
 	HeldBatchNumbers ledger.BatchNumbers
 	// CommitLatency is the recent peak latency of the sender's company log.
 	CommitLatency time.Duration
+	// Queueing is how long the sender's commits wait for its disk and processors.
+	Queueing time.Duration
 	// Nonce is returned at once in a KindEcho message.
 	Nonce Nonce
 }
@@ -160,7 +162,8 @@ func (h Heartbeat) Encode() []byte {
 	for _, number := range append([]uint64{h.AppliedSlot, h.CertifiedSlot}, h.HeldBatchNumbers[:]...) {
 		buffer = codec.AppendUint(buffer, number)
 	}
-	return append(codec.AppendInt(buffer, int64(h.CommitLatency)), h.Nonce[:]...)
+	buffer = codec.AppendInt(codec.AppendInt(buffer, int64(h.CommitLatency)), int64(h.Queueing))
+	return append(buffer, h.Nonce[:]...)
 }
 
 // DecodeHeartbeat reads what Heartbeat.Encode wrote.
@@ -176,7 +179,7 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	}
 	heartbeat.AppliedSlot, heartbeat.CertifiedSlot = reader.ReadUint(), reader.ReadUint()
 	heartbeat.HeldBatchNumbers = ledger.BatchNumbers{reader.ReadUint(), reader.ReadUint()}
-	heartbeat.CommitLatency = time.Duration(reader.ReadInt())
+	heartbeat.CommitLatency, heartbeat.Queueing = time.Duration(reader.ReadInt()), time.Duration(reader.ReadInt())
 	reader.ReadInto(heartbeat.Nonce[:])
 	return heartbeat, reader.Finish()
 }

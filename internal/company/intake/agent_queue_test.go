@@ -15,7 +15,7 @@ func newCoreWithLargeRecord(now time.Time) *Core {
 	core, record := &Core{}, make([]byte, ledger.MaxBatchBytes)
 	_, _ = rand.Read(record)
 	core.SetLeader(now, true)
-	core.AddAgentRecord(record, true)
+	core.AddAgentRecord(record)
 	return core
 }
 
@@ -23,7 +23,7 @@ func TestPrivateWriteWaitsForOneFragmentOfALargeBlock(t *testing.T) {
 	now := time.Now()
 	core := newCoreWithLargeRecord(now)
 	takeEntry := func() []byte {
-		now = now.Add(2 * maxEntryInterval)
+		now = now.Add(2 * 8 * time.Millisecond)
 		if proposal, isDue := core.TakeProposal(now); isDue {
 			return proposal.Encode(now)
 		}
@@ -59,6 +59,6 @@ func TestFragmentsGrowWithTheCommitLatencyAndTheBacklog(t *testing.T) {
 		distant.agent.observeBaseLatency(25 * time.Millisecond)
 	}
 	require.Greater(t, distant.agent.getEntryLimit(), 4*minFragmentBytes)
-	behind.AddAgentRecord(make([]byte, 16<<20), false)
+	behind.AddAgentRecord(make([]byte, 16<<20))
 	require.Greater(t, behind.agent.getEntryLimit(), 2*minFragmentBytes)
 }

@@ -2,8 +2,8 @@
 // entries.
 //
 // A commit costs a sync and two messages on every node, whatever its size, so
-// the intake gathers records for longer as the processors get busier. An idle
-// leader proposes at once.
+// the intake gathers records for longer as the queues of the disk and the processors
+// grow (package pacing). An idle leader proposes at once.
 //
 // Core is passive. Intake drives it with a mutex and a timer.
 package intake
@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/pacing"
 	"github.com/nerova-freight/ledger/internal/platform/stage"
 )
 
@@ -93,8 +94,9 @@ type Core struct {
 	FixedFragmentBytes int
 	// DrawNonce, unless nil, returns the replica.Stamp.Nonce of a new term.
 	DrawNonce func() uint64
-	// GetCostLimits may be nil.
+	// GetCostLimits and GetQueueing may be nil.
 	GetCostLimits func() CostLimits
+	GetQueueing   func() pacing.Queueing
 
 	isLeader bool
 	// nonce and sequence are those of the term's last stamp.
@@ -110,15 +112,9 @@ type Core struct {
 	inFlight []proposedEntry
 	// applyingCost is the batchCost of the entry between HandleApplied and FinishApply.
 	applyingCost int64
-	// commitLatency is the moving average of the time from proposal to apply.
-	commitLatency time.Duration
-	load          loadMeter
 	// stampTime is the time up to which Stamp.Elapsed has been counted.
-	stampTime  time.Time
-	entryPacer pacer
-	batchPacer pacer
-	// hasVote reports that a queued agent record holds a vote.
-	hasVote bool
+	stampTime time.Time
+	pacer     entryPacer
 	// Shared requests join no entry for minBatchInterval after batchTime, when they last did.
 	minBatchInterval time.Duration
 	batchTime        time.Time
@@ -154,9 +150,9 @@ func (p Proposal) Encode(wallTime time.Time) []byte {
 func (c *Core) SetLeader(now time.Time, isLeader bool) {
 	*c = Core{
 		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
-		DrawNonce: c.DrawNonce, isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
-		agent: agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes}, load: c.load,
-		GetCostLimits: c.GetCostLimits,
+		DrawNonce: c.DrawNonce, isLeader: isLeader, stampTime: now, privateTime: now,
+		agent:         agentQueue{baseLatency: c.agent.baseLatency, fixedLimit: c.FixedFragmentBytes},
+		GetCostLimits: c.GetCostLimits, GetQueueing: c.GetQueueing, pacer: entryPacer{commitLatency: c.pacer.commitLatency},
 	}
 	if isLeader && c.DrawNonce != nil {
 		c.nonce = c.DrawNonce()
@@ -178,13 +174,10 @@ func (c *Core) AddRequest(messageID uint64, records []byte) bool {
 }
 
 // AddAgentRecord queues an encoded agentlog.Record, which is not paced: other
-// companies wait for it, and the agent bounds how many it has outstanding. If it
-// has a vote, the waiting shared requests join its entry, so that their batch
-// reaches the proposer together with that vote.
-func (c *Core) AddAgentRecord(record []byte, hasVote bool) {
+// companies wait for it, and the agent bounds how many it has outstanding.
+func (c *Core) AddAgentRecord(record []byte) {
 	if c.isLeader {
 		c.agent.addRecord(record)
-		c.hasVote = c.hasVote || hasVote
 	}
 }
 
@@ -196,9 +189,6 @@ func (c *Core) getBatchTime() time.Time {
 	var dueTime time.Time
 	if c.shared.byteCount < maxClassBytes {
 		dueTime = c.batchTime.Add(c.minBatchInterval)
-	}
-	if !c.hasVote && c.batchPacer.dueTime.After(dueTime) {
-		dueTime = c.batchPacer.dueTime
 	}
 	if len(c.control.records) == 0 && c.gate.heldUntil.After(dueTime) {
 		return c.gate.heldUntil
@@ -223,14 +213,14 @@ func (c *Core) HandleApplied(now time.Time) stage.Entry {
 	}
 	oldest := c.inFlight[0]
 	c.gate.isApplyingBatch, c.applyingCost = oldest.hasOrdinaryBatch, oldest.batchCost
-	c.commitLatency = updateAverage(c.commitLatency, now.Sub(oldest.time))
+	c.pacer.recordCommit(now.Sub(oldest.time))
 	if !oldest.hasFragment && !oldest.followsFragment {
 		c.agent.observeBaseLatency(now.Sub(oldest.time))
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, 1)
 	// No request has arrived during this commit, so the clients may all be waiting for it, and a delay gathers nothing.
 	if len(c.inFlight) == 0 && !c.hasRequests() && c.MinInterval == 0 {
-		c.entryPacer.restartInterval(now, 0)
+		c.pacer.restartInterval(now, 0)
 	}
 	return stage.Entry{MessageIDs: oldest.messageIDs, ProposeTime: oldest.time, CommitTime: now}
 }
@@ -290,8 +280,8 @@ func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 		return c.inFlight[len(c.inFlight)-1].time.Add(lossTimeout), true
 	case c.isAgentReady() && c.isSharedReady():
 		return c.stampTime, true
-	case c.isPrivateReady() || len(c.lane.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
-		return c.entryPacer.dueTime, true
+	case c.isPrivateReady() || len(c.lane.records) > 0 || c.pacer.dueTime.After(c.getBatchTime()):
+		return c.pacer.dueTime, true
 	}
 	return c.getBatchTime(), true
 }
@@ -313,7 +303,7 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 
 func (c *Core) takeRecords(now time.Time) [][]byte {
 	c.forgetProposedMessages()
-	interval := max(c.GetPacingInterval(), c.commitLatency/entriesPerCommit)
+	interval := c.getEntryInterval()
 	if len(c.private.records) > 0 {
 		c.privateTime = now
 	}
@@ -321,13 +311,13 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	entry := proposedEntry{time: now, followsFragment: c.isFragmentInFlight()}
 	isPrivateReady, isSharedReady := c.isPrivateReady(), c.isSharedReady()
 	if isSharedReady && c.isAgentReady() {
-		c.entryPacer.restartInterval(now, interval)
+		c.pacer.restartInterval(now, interval)
 	} else {
-		c.entryPacer.recordEvent(now, interval)
+		c.pacer.recordEntry(now, interval)
 	}
 	var records [][]byte
 	if isSharedReady {
-		records = c.takeSharedRecords(now, interval, &entry)
+		records = c.takeSharedRecords(now, &entry)
 	}
 	if queuedBytes := c.private.byteCount; isPrivateReady {
 		records = c.private.take(records, maxPrivateBytes)
@@ -335,30 +325,22 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	}
 	entry.messageIDs = c.listProposedMessages()
 	c.inFlight = append(c.inFlight, entry)
-	c.load.proposedBytes += entry.privateBytes + entry.sharedBytes
 	return records
 }
 
 // takeSharedRecords returns the records of entry that precede its private requests.
-func (c *Core) takeSharedRecords(now time.Time, interval time.Duration, entry *proposedEntry) (records [][]byte) {
+func (c *Core) takeSharedRecords(now time.Time, entry *proposedEntry) (records [][]byte) {
 	if c.isAgentReady() {
 		entry.hasFragment = c.agent.startsWithFragment()
 		records = c.agent.takeRecords()
 	}
-	hasBatch := c.hasBatchRequests() && !c.getBatchTime().After(now)
-	if hasBatch {
+	if c.hasBatchRequests() && !c.getBatchTime().After(now) {
 		// Control requests form a batch of their own, which has no ordinary cost to wait for.
 		source := &c.control
 		if entry.hasOrdinaryBatch = len(c.control.records) == 0; entry.hasOrdinaryBatch {
 			source = &c.shared
 		}
 		records, c.batchTime = c.takeBatchRecords(source, records, entry), now
-	}
-	if c.hasVote {
-		c.hasVote = false
-		c.batchPacer.restartInterval(now, intervalsPerBatch*interval)
-	} else if hasBatch {
-		c.batchPacer.recordEvent(now, intervalsPerBatch*interval)
 	}
 	records = c.lane.take(records, maxClassBytes)
 	for _, record := range records {

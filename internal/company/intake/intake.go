@@ -3,11 +3,10 @@ package intake
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/pacing"
 	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -24,10 +23,11 @@ type Options struct {
 	MinInterval time.Duration
 	// GetExcessDebt, unless nil, returns the argument of Core.SetExcessDebt. It must not call the Intake.
 	GetExcessDebt func() time.Duration
-	// FixedFragmentBytes, DrawNonce and GetCostLimits are those of the Core.
+	// FixedFragmentBytes, DrawNonce, GetCostLimits and GetQueueing are those of the Core.
 	FixedFragmentBytes int
 	DrawNonce          func() uint64
 	GetCostLimits      func() CostLimits
+	GetQueueing        func() pacing.Queueing
 	// Scheduler defaults to timing.SystemScheduler.
 	Scheduler timing.Scheduler
 	Logger    *slog.Logger
@@ -36,10 +36,6 @@ type Options struct {
 // Intake drives a Core, which documents the methods. It is safe for concurrent use.
 type Intake struct {
 	options Options
-
-	// pacingInterval and saturationBits are the last results of Core.GetPacingInterval and Core.GetSaturation.
-	pacingInterval atomic.Int64
-	saturationBits atomic.Uint64
 
 	mutex sync.Mutex
 	core  Core
@@ -56,8 +52,7 @@ func New(options Options) *Intake {
 	}
 	intake.timer = options.Scheduler.NewTimer(intake.handleDeadline)
 	intake.core.FixedFragmentBytes, intake.core.DrawNonce = options.FixedFragmentBytes, options.DrawNonce
-	intake.core.GetCostLimits = options.GetCostLimits
-	intake.RecordUtilization(0)
+	intake.core.GetCostLimits, intake.core.GetQueueing = options.GetCostLimits, options.GetQueueing
 	return intake
 }
 
@@ -67,21 +62,6 @@ func (i *Intake) SetLeader(isLeader bool) {
 	defer i.mutex.Unlock()
 	i.core.SetLeader(i.options.Scheduler.GetTime(), isLeader)
 }
-
-// RecordUtilization takes a sample of the busy fraction of the node's processors.
-func (i *Intake) RecordUtilization(utilization float64) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.core.RecordUtilization(i.options.Scheduler.GetTime(), utilization)
-	i.pacingInterval.Store(int64(i.core.GetPacingInterval()))
-	i.saturationBits.Store(math.Float64bits(i.core.GetSaturation()))
-}
-
-// GetSaturation is Core.GetSaturation. It takes no lock.
-func (i *Intake) GetSaturation() float64 { return math.Float64frombits(i.saturationBits.Load()) }
-
-// GetPacingInterval is Core.GetPacingInterval. It takes no lock.
-func (i *Intake) GetPacingInterval() time.Duration { return time.Duration(i.pacingInterval.Load()) }
 
 // GetProposedCost is Core.GetProposedCost.
 func (i *Intake) GetProposedCost() int64 {
@@ -108,10 +88,10 @@ func (i *Intake) AddRetries(messageID uint64, records []byte) {
 }
 
 // AddAgentRecord queues an agent record.
-func (i *Intake) AddAgentRecord(record []byte, hasVote bool) {
+func (i *Intake) AddAgentRecord(record []byte) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.core.AddAgentRecord(record, hasVote)
+	i.core.AddAgentRecord(record)
 	i.scheduleEntries()
 }
 

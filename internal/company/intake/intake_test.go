@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/platform/pacing"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/admission"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -52,14 +53,14 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 			<-entries
 		}
 		for range maxSmallInFlightCount {
-			intake.AddAgentRecord([]byte("early"), false)
+			intake.AddAgentRecord([]byte("early"))
 			require.Len(t, entries, 1)
 			<-entries
 		}
 		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "shared", 0)
 		intake.AddRequest(1, private)
 		intake.AddRequest(1, shared)
-		intake.AddAgentRecord([]byte("vote"), true)
+		intake.AddAgentRecord([]byte("vote"))
 		advanceTime(lossTimeout / 2)
 		require.Empty(t, entries)
 
@@ -79,27 +80,24 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 	})
 }
 
-func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
+func TestAgentRecordIsNotPacedAndTakesTheDueRequestsAlong(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		intake, entries := newLeader()
-		intake.RecordUtilization(1)
-		addAgentRecord := func(hasVote bool) []byte {
-			intake.AddAgentRecord([]byte("record"), hasVote)
+		intake.core.GetQueueing = func() pacing.Queueing { return pacing.Queueing{Disk: 3 * time.Millisecond} }
+		addAgentRecord := func() string {
+			intake.AddAgentRecord([]byte("record"))
 			require.Len(t, entries, 1)
-			intake.HandleApplied()
-			return <-entries
+			return string(<-entries)
 		}
 		for range 2 * burstCount {
-			addAgentRecord(true)
+			addAgentRecord()
 		}
 		intake.AddRequest(1, makeRequest(contract.Shared, "handoff", 0))
+		intake.AddRequest(2, makeRequest(contract.Private, "booking", 0))
 		require.Empty(t, entries)
-		require.NotContains(t, string(addAgentRecord(false)), "handoff")
-		require.Contains(t, string(addAgentRecord(true)), "handoff")
-
-		intake.AddRequest(1, makeRequest(contract.Shared, "handoff", 0))
-		advanceTime(intervalsPerBatch * maxEntryInterval)
-		require.Len(t, entries, 1, "with no further vote, the batch has an entry of its own")
+		entry := addAgentRecord()
+		require.Contains(t, entry, "handoff")
+		require.Contains(t, entry, "booking")
 	})
 }
 
@@ -123,7 +121,7 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 		record := makeRequest(contract.Private, "id", maxClassBytes)
 		for count := 0; intake.AddRequest(1, record); count++ {
 			require.LessOrEqual(t, count, admission.QueuedBytes.Max/maxClassBytes+maxInFlightCount)
-			advanceTime(maxEntryInterval)
+			advanceTime(8 * time.Millisecond)
 		}
 		intake.SetLeader(false)
 		require.False(t, intake.AddRequest(1, record))
@@ -160,7 +158,7 @@ func TestMinBatchIntervalDelaysOnlySharedRequests(t *testing.T) {
 		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "second", 0)
 		intake.AddRequest(1, shared)
 		intake.AddRequest(1, private)
-		intake.AddAgentRecord([]byte("vote"), true)
+		intake.AddAgentRecord([]byte("vote"))
 		for range 2 {
 			require.False(t, bytes.Contains(<-entries, shared))
 			intake.HandleApplied()

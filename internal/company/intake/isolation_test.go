@@ -31,7 +31,7 @@ func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Durati
 			}
 		}
 		if blockBytes > 0 && step%4 == 0 {
-			core.AddAgentRecord(block, true)
+			core.AddAgentRecord(block)
 		}
 		if step%101 == 0 {
 			submitTime = now
@@ -60,7 +60,7 @@ func TestVoteDoesNotWaitForACommitOfPrivateRequests(t *testing.T) {
 		core.TakeProposal(now)
 	}
 	require.Len(t, core.inFlight, maxInFlightCount)
-	core.AddAgentRecord([]byte("vote"), true)
+	core.AddAgentRecord([]byte("vote"))
 	proposal, isDue := core.TakeProposal(now)
 	require.True(t, isDue)
 	require.Len(t, proposal.records, 1)

@@ -23,6 +23,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/platform/pacing"
 	"github.com/nerova-freight/ledger/internal/platform/stage"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -105,6 +106,7 @@ type Pipeline struct {
 
 	largeRequests largeRequests
 	stages        *stage.Tracker
+	meter         pacing.Meter
 
 	// mutex serializes the calls of the replica, and guards the next fields. Nobody waits for a flush or a SharedTask
 	// while holding it.
@@ -133,7 +135,7 @@ func New(options Options) *Pipeline {
 		RequestWindow: options.RequestWindow, MinInterval: options.MinCommitInterval,
 		FixedFragmentBytes: options.FixedFragmentBytes, Logger: options.Logger,
 		DrawNonce:     func() uint64 { return options.Random.Uint64() | 1 },
-		GetCostLimits: newCostLimitReader(p.service, options.Contracts),
+		GetCostLimits: newCostLimitReader(p.service, options.Contracts), GetQueueing: p.meter.GetQueueing,
 	})
 	return p
 }
@@ -176,18 +178,15 @@ func (p *Pipeline) proposeActivation() {
 }
 
 // AddAgentRecord implements agent.RunnerOptions.Propose.
-func (p *Pipeline) AddAgentRecord(record []byte, hasVote bool) {
-	p.intake.AddAgentRecord(record, hasVote)
+func (p *Pipeline) AddAgentRecord(record []byte) { p.intake.AddAgentRecord(record) }
+
+// GetMeter returns the meter that paces the entries. The driver gives it its samples.
+func (p *Pipeline) GetMeter() *pacing.Meter { return &p.meter }
+
+// GetQueueing implements agent.Options.GetQueueing.
+func (p *Pipeline) GetQueueing() time.Duration {
+	return max(p.meter.GetQueueing().GetTotal(), p.options.MinCommitInterval)
 }
-
-// RecordUtilization takes a sample of the busy fraction of the node's processors.
-func (p *Pipeline) RecordUtilization(utilization float64) { p.intake.RecordUtilization(utilization) }
-
-// GetSaturation implements agent.Options.GetSaturation.
-func (p *Pipeline) GetSaturation() float64 { return p.intake.GetSaturation() }
-
-// GetPacingInterval implements agent.Options.GetEntryInterval.
-func (p *Pipeline) GetPacingInterval() time.Duration { return p.intake.GetPacingInterval() }
 
 // SetMinBatchInterval implements agent.RunnerOptions.SetBatchInterval.
 func (p *Pipeline) SetMinBatchInterval(interval time.Duration) {

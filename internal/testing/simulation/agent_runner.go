@@ -105,7 +105,7 @@ func (a *agentRunner) runStep() {
 	if output.Record != nil {
 		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
 			w.rememberProposedRecord(a.company, output.Record)
-			a.pipeline.AddAgentRecord(output.Record, output.HasVote)
+			a.pipeline.AddAgentRecord(output.Record)
 		}
 	}
 	a.pipeline.SetMinBatchInterval(output.BatchInterval)
