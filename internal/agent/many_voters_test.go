@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
@@ -25,7 +25,14 @@ var (
 // newVoterNetwork assigns voterCount companies in rotation to three sites with roundTrips in milliseconds. It uses
 // pbft with the highest f, the default quotas, and commits of 4 ms.
 func newVoterNetwork(t testing.TB, voterCount int, roundTrips [3][3]time.Duration) *network {
-	n := newNetwork(t, consortiumtest.New("pbft", voterCount, (voterCount-1)/3))
+	return newVoterNetworkWithLinks(t, voterCount, roundTrips, 0)
+}
+
+// newVoterNetworkWithLinks is newVoterNetwork with a stated link rate.
+func newVoterNetworkWithLinks(t testing.TB, voterCount int, roundTrips [3][3]time.Duration, linkMbitPerSecond int) *network {
+	n := newNetwork(t, newGenesis("pbft", voterCount, (voterCount-1)/3, func(config *consortium.Config) {
+		config.Limits.LinkMbitPerSecond = linkMbitPerSecond
+	}))
 	n.delay = 500 * time.Microsecond
 	n.visitLinks(func(l *testLink) { l.delay = roundTrips[l.from.index%3][l.to.index%3] * time.Millisecond / 2 })
 	for _, c := range n.companies {
@@ -152,10 +159,10 @@ func BenchmarkThirtyOneVoters(b *testing.B) {
 		}
 	}
 	for _, sites := range []struct {
-		name       string
-		roundTrips [3][3]time.Duration
-		rate       int
-	}{{"three continents", threeContinents, 4000}, {"20 ms", oneContinent, 8000}} {
+		name                    string
+		roundTrips              [3][3]time.Duration
+		rate, linkMbitPerSecond int
+	}{{"three continents", threeContinents, 4000, 0}, {"20 ms", oneContinent, 8000, 1000}} {
 		for _, scenario := range []struct {
 			name         string
 			injectFaults func(n *network, faulty []int)
@@ -176,7 +183,7 @@ func BenchmarkThirtyOneVoters(b *testing.B) {
 			}},
 		} {
 			b.Run(sites.name+"/"+scenario.name, func(b *testing.B) {
-				n := newVoterNetwork(b, 31, sites.roundTrips)
+				n := newVoterNetworkWithLinks(b, 31, sites.roundTrips, sites.linkMbitPerSecond)
 				load := n.newUnevenLoad(sites.rate)
 				load.run(time.Second)
 				scenario.injectFaults(n, n.listFaultyVoters(4))

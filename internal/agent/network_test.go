@@ -169,18 +169,22 @@ func runWithConfig(
 	for _, engine := range engines {
 		t.Run(engine.Name, func(t *testing.T) {
 			t.Parallel()
-			genesis := consortiumtest.New(engine.Name, companyCount, (companyCount+1)/5)
-			configure(genesis.Config)
-			genesis.ID = genesis.Config.ComputeID()
-			genesis.Keyring.ID = genesis.ID
-			for index, key := range genesis.Keys {
-				genesis.Signers[index] = consortium.NewSigner(genesis.ID, key)
-			}
-			n := newNetwork(t, genesis)
+			n := newNetwork(t, newGenesis(engine.Name, companyCount, (companyCount+1)/5, configure))
 			test(t, n)
 			n.checkChains()
 		})
 	}
+}
+
+func newGenesis(engine string, companyCount, faultCount int, configure func(*consortium.Config)) *consortiumtest.Consortium {
+	genesis := consortiumtest.New(engine, companyCount, faultCount)
+	configure(genesis.Config)
+	genesis.ID = genesis.Config.ComputeID()
+	genesis.Keyring.ID = genesis.ID
+	for index, key := range genesis.Keys {
+		genesis.Signers[index] = consortium.NewSigner(genesis.ID, key)
+	}
+	return genesis
 }
 
 func newNetwork(t testing.TB, genesis *consortiumtest.Consortium) *network {

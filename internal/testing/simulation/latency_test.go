@@ -39,3 +39,37 @@ func TestSharedWriteTakesMinimumDelayCount(t *testing.T) {
 		}
 	})
 }
+
+// P12: companies that stop reading fill their links and stop the global order, which paces only batches and blocks.
+func TestCompaniesThatStopReadingDelayNoPrivateWrite(t *testing.T) {
+	runWithEachCombination(t, func(t *testing.T, options Options) {
+		runScenario(t, options, 4, 1, func(w *world) {
+			writer := w.companies[1]
+			measureMeanLatency := func() (total time.Duration) {
+				const writeCount = 100
+				for range writeCount {
+					w.submitRequest(writer, w.newRegistration())
+					w.runFor(w.drawDuration(5*time.Millisecond, 30*time.Millisecond))
+					start, write := w.now, w.submitRequest(writer, w.newPut())
+					w.waitUntil(time.Second, "a private write", func() bool { return write.isAnswered })
+					total += w.now - start
+				}
+				return total / writeCount
+			}
+			w.runFor(time.Second)
+			expected := measureMeanLatency()
+			for _, other := range w.companies[2:] {
+				defer w.pauseNode(other.nodes[0])()
+				w.runFor(time.Second)
+				require.Less(t, measureMeanLatency(), expected*6/5)
+			}
+			w.linkBytesPerSecond = 500 // The queues of the links now fill, as behind a full socket.
+			w.runFor(time.Second)
+			require.Less(t, measureMeanLatency(), expected*6/5)
+			leader := writer.findLeader().process
+			require.True(t, leader.agent.getLink(w.companies[3].name).GetStatus().IsSaturated)
+			w.linkBytesPerSecond = 0
+			require.Positive(t, leader.progress.OutboxBatchCount)
+		})
+	})
+}
