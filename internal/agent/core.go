@@ -83,8 +83,7 @@ type Options struct {
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it. The default is time.Now.
 	GetWallTime func() time.Time
-	// GetQueueing, unless nil, returns the node's queueing delay, from which package pacing derives the intervals of
-	// batches and blocks.
+	// GetQueueing, unless nil, returns the node's pacing.Queueing.GetSlotDelay, which spaces batches and blocks.
 	GetQueueing func() time.Duration
 	// GetProposedCost, unless nil, returns the cost of the company's requests that will precede its next record in the
 	// log, and are in no batch yet.

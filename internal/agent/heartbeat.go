@@ -98,7 +98,7 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 		resend.stalledAt, resend.delay = e.now, 0
 	}
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
-	heartbeat.Queueing = min(max(heartbeat.Queueing, 0), pacing.MaxQueueing)
+	heartbeat.Queueing = min(max(heartbeat.Queueing, 0), pacing.MaxSlotDelay)
 	*report = peerReport{
 		Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now,
 		sentAfter: sender.roundTrip.answeredAt, ordinaryEpoch: report.ordinaryEpoch,

@@ -29,7 +29,9 @@ func newVoterNetwork(t testing.TB, voterCount int, roundTrips [3][3]time.Duratio
 }
 
 // newVoterNetworkWithLinks is newVoterNetwork with a stated link rate.
-func newVoterNetworkWithLinks(t testing.TB, voterCount int, roundTrips [3][3]time.Duration, linkMbitPerSecond int) *network {
+func newVoterNetworkWithLinks(
+	t testing.TB, voterCount int, roundTrips [3][3]time.Duration, linkMbitPerSecond int,
+) *network {
 	n := newNetwork(t, newGenesis("pbft", voterCount, (voterCount-1)/3, func(config *consortium.Config) {
 		config.Limits.LinkMbitPerSecond = linkMbitPerSecond
 	}))

@@ -176,7 +176,9 @@ func runWithConfig(
 	}
 }
 
-func newGenesis(engine string, companyCount, faultCount int, configure func(*consortium.Config)) *consortiumtest.Consortium {
+func newGenesis(
+	engine string, companyCount, faultCount int, configure func(*consortium.Config),
+) *consortiumtest.Consortium {
 	genesis := consortiumtest.New(engine, companyCount, faultCount)
 	configure(genesis.Config)
 	genesis.ID = genesis.Config.ComputeID()

@@ -21,7 +21,7 @@ func (n *network) measureBlockInterval() time.Duration {
 
 func TestQueueingOfTheProposerSpacesItsBlocksAndItIsKept(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		for _, queueing := range []time.Duration{2 * time.Millisecond, pacing.MaxQueueing} {
+		for _, queueing := range []time.Duration{2 * time.Millisecond, pacing.MaxSlotDelay} {
 			n.companies[0].queueing = queueing
 			require.InEpsilon(t, pacing.ComputeBlockInterval(queueing, 4), n.measureBlockInterval(), 0.05)
 			require.Equal(t, (pacing.ComputeBlockInterval(queueing, 4) / 2).Truncate(time.Millisecond),

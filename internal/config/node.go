@@ -38,9 +38,9 @@ type Node struct {
 	// RequestIDWindow is how long the outcome of a request is remembered.
 	RequestIDWindow Duration `toml:"request_id_window"`
 	// MinCommitInterval is the least mean time between log entries while this node leads, and
-	// five times that between its blocks. It saves CPU and adds latency while the processors are
-	// mostly idle; busy ones lengthen the interval anyway, so it is off by default. Set it where
-	// processor time is billed (journal/utilization-pacing.md).
+	// about five times that between its blocks. It saves CPU and adds latency while the disk and the
+	// processors are mostly idle; busy ones lengthen the interval anyway, so it is off by default.
+	// Set it where processor time or disk operations are billed (journal/queueing-pacing.md).
 	MinCommitInterval Duration `toml:"min_commit_interval,omitempty"`
 	// PreferredLeaders names the nodes that should lead while they are healthy. A node looks only for its own name.
 	PreferredLeaders []string `toml:"preferred_leaders,omitempty"`

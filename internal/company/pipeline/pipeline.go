@@ -185,7 +185,7 @@ func (p *Pipeline) GetMeter() *pacing.Meter { return &p.meter }
 
 // GetQueueing implements agent.Options.GetQueueing.
 func (p *Pipeline) GetQueueing() time.Duration {
-	return max(p.meter.GetQueueing().GetTotal(), p.options.MinCommitInterval)
+	return max(p.meter.GetQueueing().GetSlotDelay(), p.options.MinCommitInterval)
 }
 
 // SetMinBatchInterval implements agent.RunnerOptions.SetBatchInterval.

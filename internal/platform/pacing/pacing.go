@@ -11,8 +11,11 @@ import "time"
 const (
 	// maxResourceQueueing caps the delay of each resource. Longer intervals gain nothing.
 	maxResourceQueueing = 4 * time.Millisecond
-	// MaxQueueing is the highest Queueing.GetTotal.
-	MaxQueueing = 2 * maxResourceQueueing
+	// These weigh the delays in Queueing.GetSlotDelay. A slot costs more processor time than an entry, and private
+	// requests share its entries.
+	slotDiskPercent, slotProcessorPercent = 60, 120
+	// MaxSlotDelay is the highest Queueing.GetSlotDelay.
+	MaxSlotDelay = maxResourceQueueing * (slotDiskPercent + slotProcessorPercent) / 100
 
 	// entryIntervalFactor is the ratio of the interval between entries to the queueing delay.
 	entryIntervalFactor = 2
@@ -21,13 +24,13 @@ const (
 	entriesPerCommit = 4
 
 	// A slot costs each voter three messages to and from each other voter, and two signature checks for each. Blocks
-	// are therefore apart by intervalPerVoter, and by one part in queueingDivisor of the queueing delay, for each voter.
+	// are therefore apart by intervalPerVoter, and by one part in queueingDivisor of the slot delay, for each voter.
 	intervalPerVoter = 350 * time.Microsecond
 	queueingDivisor  = 2
 	// baseVoterCount replaces a lower number of voters, whose slots cost mostly their commits.
 	baseVoterCount = 10
 	// MaxBaseBlockInterval is the highest ComputeBlockInterval for up to baseVoterCount voters.
-	MaxBaseBlockInterval = baseVoterCount * (intervalPerVoter + MaxQueueing/queueingDivisor)
+	MaxBaseBlockInterval = baseVoterCount * (intervalPerVoter + MaxSlotDelay/queueingDivisor)
 	// BatchesPerBlock is the number of batches that an origin forms in one block interval.
 	BatchesPerBlock = 2
 )
@@ -38,6 +41,11 @@ type Queueing struct{ Disk, Processors time.Duration }
 // GetTotal returns the queueing delay of a commit.
 func (q Queueing) GetTotal() time.Duration { return q.Disk + q.Processors }
 
+// GetSlotDelay returns the argument of ComputeBlockInterval.
+func (q Queueing) GetSlotDelay() time.Duration {
+	return (slotDiskPercent*q.Disk + slotProcessorPercent*q.Processors) / 100
+}
+
 // ComputeEntryInterval returns the least mean time between a company's log entries. No argument may depend on the
 // links to other companies, which must not delay private writes.
 func ComputeEntryInterval(queueing, commitLatency time.Duration) time.Duration {
@@ -45,6 +53,6 @@ func ComputeEntryInterval(queueing, commitLatency time.Duration) time.Duration {
 }
 
 // ComputeBlockInterval returns the least time between two blocks that the disks and processors of the voters allow.
-func ComputeBlockInterval(queueing time.Duration, voterCount int) time.Duration {
-	return time.Duration(max(voterCount, baseVoterCount)) * (intervalPerVoter + queueing/queueingDivisor)
+func ComputeBlockInterval(slotDelay time.Duration, voterCount int) time.Duration {
+	return time.Duration(max(voterCount, baseVoterCount)) * (intervalPerVoter + slotDelay/queueingDivisor)
 }
