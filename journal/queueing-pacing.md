@@ -38,7 +38,7 @@ Package `pacing` measures two delays on each node, and derives all three interva
 | Links to other companies | The round trip, saturated links, and the age of the unsent batches | Batches and blocks only |
 
 - Entries are twice the sum of the two delays apart. The agent's records do not wait, and take the queued requests along.
-- Blocks are max(n, 10) × (0.35 ms + 0.3 × disk + 0.6 × processors) apart, and batches half of that. Slots always overlap.
+- Blocks are max(n, 10) × (0.5 ms + 0.25 × disk + 0.6 × processors) apart, and batches half of that. Slots always overlap.
 - Heartbeats carry the delay. A company uses its own, or the highest of the fastest quorum, so f companies cannot raise it.
 - Each delay counts up to 4 ms. A block of up to ten voters thus waits at most 40 ms, which is below the proposer monitor's median limit.
 
@@ -61,7 +61,14 @@ The mean latency stays within 1.5 times that of the best fixed interval. No real
 With an interval of n² / 20 ms, a voter's control messages take about a fifth of 100 Mbit/s. That is now the budget: a higher stated link rate shortens the interval in proportion, down to what the queueing allows.
 The earlier value remains the maximum, so the timeouts are unchanged. The interval is also at least the round trip's excess over 40 ms, which keeps distant voters as they were, and slows agents whose inboxes have a queue.
 
-@MANY@
+`BenchmarkThirtyOneVoters`, in virtual time with no queueing:
+
+| 31 healthy voters | Median / p99 of a handoff | Sent, MB/s | Packets a second |
+|---|---|---|---|
+| 20 ms round trips and 1,000 Mbit/s, before | 151 / 175 | 4.1 | 6,300 |
+| With 0.35 ms for each voter | 87 / 94 | 15.7 | 26,000 |
+| **With 0.5 ms** | 90 / 102 | 12.4 | 17,100 |
+| Three continents, before and after | 368 / 433 | 2.2 | 3,800 |
 
 31 x 1 real nodes in memory, at 10,000 writes a second and 1,000 Mbit/s, had 9.9 / 132 on 21.5 cores, against 9.7 / 144 on 20.4. One machine holds their blocks at the maximum.
 

@@ -35,7 +35,7 @@ func TestQueueingOfTheProposerSpacesItsBlocksAndItIsKept(t *testing.T) {
 func TestOnlyQueueingThatEveryQuorumIncludesSpacesTheBlocks(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.companies[1].queueing = time.Hour
-		require.Less(t, n.measureBlockInterval(), 5*time.Millisecond)
+		require.Less(t, n.measureBlockInterval(), 7*time.Millisecond)
 		n.companies[2].queueing = time.Hour
 		require.InEpsilon(t, pacing.MaxBaseBlockInterval, n.measureBlockInterval(), 0.05)
 		n.requireSettled(time.Second)

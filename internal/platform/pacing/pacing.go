@@ -13,7 +13,7 @@ const (
 	maxResourceQueueing = 4 * time.Millisecond
 	// These weigh the delays in Queueing.GetSlotDelay. A slot costs more processor time than an entry, and private
 	// requests share its entries.
-	slotDiskPercent, slotProcessorPercent = 60, 120
+	slotDiskPercent, slotProcessorPercent = 50, 120
 	// MaxSlotDelay is the highest Queueing.GetSlotDelay.
 	MaxSlotDelay = maxResourceQueueing * (slotDiskPercent + slotProcessorPercent) / 100
 
@@ -25,7 +25,7 @@ const (
 
 	// A slot costs each voter three messages to and from each other voter, and two signature checks for each. Blocks
 	// are therefore apart by intervalPerVoter, and by one part in queueingDivisor of the slot delay, for each voter.
-	intervalPerVoter = 350 * time.Microsecond
+	intervalPerVoter = 500 * time.Microsecond
 	queueingDivisor  = 2
 	// baseVoterCount replaces a lower number of voters, whose slots cost mostly their commits.
 	baseVoterCount = 10
