@@ -7,9 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -219,7 +217,9 @@ func (c *agingConsortium) settle(companies []*cluster.Company) {
 		require.NoError(c.t, err)
 	}
 	c.expireRequestIDs(companies)
-	c.waitUntilRowsArePurged(companies)
+	for _, company := range companies { // The number of rows that await an export depends on the machine's speed.
+		clustertest.WaitUntilRowsAreCold(c.t, c.clients[company], company.Nodes...)
+	}
 	c.waitUntil(func() string {
 		sizes := snapshottest.ListSizes(c.t, getSnapshotDirectory(c.Companies[0].Nodes[0]))
 		if len(sizes) == 0 || slices.Min(sizes) < c.lastRareIndex {
@@ -261,24 +261,6 @@ func (c *agingConsortium) expireRequestIDs(companies []*cluster.Company) {
 		}
 		return ""
 	})
-}
-
-var purgedEntriesPattern = regexp.MustCompile(`(?m)^nerova_purged_index_entries\S* (\S+)$`)
-
-// waitUntilRowsArePurged returns once the rows so far are only in the archive. The number of those that await an export
-// depends on the machine's speed.
-func (c *agingConsortium) waitUntilRowsArePurged(companies []*cluster.Company) {
-	for _, company := range companies {
-		index := clustertest.ParsePosition(c.t, c.commitUndated(company, client.Put("tick", nil))).Index
-		c.waitUntil(func() string {
-			metrics := clustertest.RequestHTTP(c.t, company.Nodes[0], company.Profile.Token, "/metrics", "").Body
-			size, err := strconv.ParseFloat(purgedEntriesPattern.FindStringSubmatch(metrics)[1], 64)
-			if require.NoError(c.t, err); uint64(size) > index {
-				return ""
-			}
-			return fmt.Sprintf("%s has purged the rows of %.0f entries, expected over %d", company.Name, size, index)
-		})
-	}
 }
 
 // endEpoch makes the voters write a join snapshot. The other cause of one is a count of entries that the rules fix.

@@ -10,9 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,24 +36,10 @@ func useColdTier(directory, settings string) func(*cluster.Node, string) string 
 	}
 }
 
-var purgedEntriesPattern = regexp.MustCompile(`(?m)^nerova_purged_index_entries\S* (\S+)$`)
-
-// getPurgedSize returns the number of private entries whose rows member has only in the archive.
-func (c *testCluster) getPurgedSize(member *cluster.Node) uint64 {
-	size, err := strconv.ParseFloat(string(purgedEntriesPattern.FindSubmatch(c.readMetrics(member))[1]), 64)
-	require.NoError(c.t, err)
-	return uint64(size)
-}
-
 // waitUntilRowsAreCold returns once the first company's nodes have purged all present rows.
 func (c *testCluster) waitUntilRowsAreCold() {
 	c.t.Helper()
-	company := c.Companies[0]
-	index := clustertest.ParsePosition(c.t, c.commit(c.clients[company], client.Put("last", nil))[0].Position).Index
-	isLagging := func(member *cluster.Node) bool { return c.getPurgedSize(member) <= index }
-	for ctx := c.newContext(); slices.ContainsFunc(company.Nodes, isLagging); {
-		require.True(c.t, timing.Sleep(ctx, pollInterval), "the nodes have not purged entry %d", index)
-	}
+	clustertest.WaitUntilRowsAreCold(c.t, c.clients[c.Companies[0]], c.Companies[0].Nodes...)
 }
 
 func (c *testCluster) listOldValues(reader *client.Client) (values []string) {

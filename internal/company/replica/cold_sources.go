@@ -47,6 +47,8 @@ func findColdSource(key []byte) *cold.Source {
 		return &refusalSource
 	case bytes.HasPrefix(key, disclosureSource.StartKey):
 		return &disclosureSource
+	case bytes.HasPrefix(key, viewPageSource.StartKey):
+		return &viewPageSource
 	case isRecordKey(key):
 		return &recordSource
 	}
@@ -122,9 +124,8 @@ func (r *Replica) NewColdMaintainer(opened *storage.Storage) *cold.Maintainer {
 	}
 	return &cold.Maintainer{
 		Store: opened.Cold, Tree: opened.State.GetTree(),
-		Sources: []cold.Source{
-			recordRows, opened.RecordIndex.GetColdSource(), idRows, refusalRows, exporter.getDisclosureSource(),
-		},
+		Sources: append([]cold.Source{recordRows, opened.RecordIndex.GetColdSource(), idRows, refusalRows},
+			exporter.listSharedSources(func() *Skip { return r.published.Load().Skip })...),
 	}
 }
 

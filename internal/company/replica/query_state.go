@@ -84,6 +84,9 @@ func (q *Query) GetCommitmentState() contract.Reader {
 	return execution.Registry(nil).NewReader(rowReader{q, contract.Shared}, commitment.Name)
 }
 
+// GetDisclosureIndex returns the rows of package disclosureindex.
+func (q *Query) GetDisclosureIndex() contract.Reader { return rowReader{q, contract.Shared} }
+
 // GetScan returns the scanner of the state of the contract called name. Its
 // keys and values are valid only during a visit.
 func (q *Query) GetScan(name string) contract.ScanFunc {

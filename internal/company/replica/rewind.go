@@ -172,7 +172,7 @@ func (r *Replica) rewindLogLane(ctx context.Context, position *sharedlane.Positi
 			r.skip = nil
 		}
 		r.rewindCertificates()
-		r.cold.rewindDisclosures(end.Size)
+		r.cold.rewindSharedIndexes(end.Size)
 		if err := errors.Join(r.startEpoch(), r.dropSharedRequests(ctx)); err != nil {
 			return err
 		}

@@ -29,9 +29,10 @@ const (
 	RequestIDs
 	Refusals
 	Disclosures
+	ViewPages
 
 	// IndexCount can grow without a new format.
-	IndexCount = 5
+	IndexCount = 6
 )
 
 // Head is the part of the cold tier that the replicas store. It is immutable. The zero value is that of a company

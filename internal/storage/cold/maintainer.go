@@ -28,6 +28,8 @@ type Source struct {
 	GetKeyNumber func(key []byte) int64
 	// GetEnd returns a position such that version has the rows from start to it, and later writes have at least that one.
 	GetEnd func(version *lsm.Version, start uint64) (uint64, error)
+	// GetFirstPurged, unless nil, returns a position below which the exports may lack rows, so that those stay local.
+	GetFirstPurged func() uint64
 	// ConvertRow, unless nil, returns the cold form of a row for a run that starts at the position start.
 	ConvertRow func(row table.Row, start uint64) table.Row
 	// DeriveRows reads the chains, and calls put for each write at the positions [start, end), in their order.
@@ -79,9 +81,16 @@ func (m *Maintainer) purgeRows(ctx context.Context, source *Source, limit uint64
 	if limit <= m.purgedLimits[source.ID] {
 		return nil
 	}
+	var firstPurged uint64
+	if source.GetFirstPurged != nil {
+		firstPurged = source.GetFirstPurged()
+	}
 	err := m.Tree.PurgeRows(ctx, &lsm.Purge{
 		StartKey: source.StartKey, EndKey: source.EndKey,
-		IsSelected: func(row *table.Row) bool { return source.GetPosition(row.Key, row.Value) < limit },
+		IsSelected: func(row *table.Row) bool {
+			position := source.GetPosition(row.Key, row.Value)
+			return firstPurged <= position && position < limit
+		},
 	})
 	if err == nil {
 		m.purgedLimits[source.ID] = limit
