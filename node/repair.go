@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -28,6 +29,13 @@ func (n *node) listStorageProblems() (problems []string) {
 	}
 	if err := n.maintenance.getArchiveFailure(); err != nil {
 		problems = append(problems, "archiving fails: "+err.Error())
+	}
+	if fullTime, isUrgent := n.disks.EstimateFullTime(); isUrgent {
+		problem := "the disk will be full at about " + fullTime.UTC().Format(time.RFC3339)
+		if n.Config.Archive.URL == "" {
+			problem += "; enlarge it, or set archive.url"
+		}
+		problems = append(problems, problem)
 	}
 	problems = append(problems, n.backup.listProblems()...)
 	for _, path := range n.listDivergedLedgers() {

@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
@@ -124,6 +126,9 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 		status.Warnings = append(status.Warnings, cause)
 	}
 	status.StorageProblems, status.Backup = r.node.listStorageProblems(), r.node.backup.getStatus()
+	if fullTime, _ := r.node.disks.EstimateFullTime(); !fullTime.IsZero() {
+		status.DiskFullTime = timestamppb.New(fullTime)
+	}
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
 		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason(),

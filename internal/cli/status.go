@@ -130,6 +130,21 @@ type nodeSummary struct {
 	Lag *uint64 `json:"lag,omitempty"`
 }
 
+// printDiskForecast names the node whose disk is the first to fill.
+func (s *companyStatus) printDiskForecast(output io.Writer) {
+	var firstName string
+	var firstTime time.Time
+	for _, answer := range s.answers {
+		fullTime := answer.status.GetDiskFullTime()
+		if fullTime != nil && (firstName == "" || fullTime.AsTime().Before(firstTime)) {
+			firstName, firstTime = answer.node.Name, fullTime.AsTime()
+		}
+	}
+	if firstName != "" {
+		fmt.Fprintf(output, "At its recent rate, the disk of %s is full on %s.\n", firstName, firstTime.Format(time.DateOnly))
+	}
+}
+
 // summarizeNodes lists the profile's nodes, and then the members that the profile lacks.
 func (s *companyStatus) summarizeNodes() []nodeSummary {
 	var rows []nodeSummary
@@ -206,6 +221,7 @@ func (s *companyStatus) printText(output io.Writer) {
 	fmt.Fprintf(output, "Consortium %.12s, epoch %d, %d certified shared entries.\n", best.GetConsortiumId(),
 		best.GetEpoch(), best.GetCertifiedSize())
 	printBackupStatus(output, best.GetBackup())
+	s.printDiskForecast(output)
 
 	fmt.Fprintln(output, "\nNODE\tROLE\tPOSITION\tLAG\tRELEASE\tPROBLEM")
 	for _, row := range s.summarizeNodes() {

@@ -239,3 +239,26 @@ func TestAutomaticDisclosureIsFoundInTheColdTier(t *testing.T) {
 	c.startAndWaitUntilVoting(member)
 	requireRemark()
 }
+
+func TestFirstExportMigratesTheDataOfEachRelease(t *testing.T) {
+	t.Parallel()
+	// After release 0.1.0, the first export waits until its request ids have expired.
+	paths, err := filepath.Glob(filepath.Join(fixtureDirectory, "0.[2-9].0-raft.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			fixture, responses := extractFixture(t, path)
+			c := createOnFixture(t, fixture)
+			member := c.ListNodes()[0]
+			settings := fmt.Sprintf("%s\n[archive]\nurl = '%s'\n%s", c.readFiles(member.ConfigFile),
+				createArchiveDirectory(t), frequentExports)
+			require.NoError(t, os.WriteFile(member.ConfigFile, []byte(settings), 0o600))
+			c.startAndConnect()
+			c.waitUntilRowsAreCold()
+			c.requireFixtureContents(responses)
+			c.auditNode(member)
+		})
+	}
+}

@@ -98,6 +98,8 @@ type NodeStatus struct {
 	Warnings []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Damage, failed copies, archive failures and diverged ledgers on this node.
 	StorageProblems []string `protobuf:"bytes,41,rep,name=storage_problems,json=storageProblems,proto3" json:"storage_problems,omitempty"`
+	// When this node's disk reaches storage.disk_reserve, at the rate of up to the last two days. Absent if it is not filling.
+	DiskFullTime *timestamppb.Timestamp `protobuf:"bytes,42,opt,name=disk_full_time,json=diskFullTime,proto3" json:"disk_full_time,omitempty"`
 	// The version of the node's program, as `nerova version` prints it.
 	Release string `protobuf:"bytes,60,opt,name=release,proto3" json:"release,omitempty"`
 	// Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
@@ -297,6 +299,13 @@ func (x *NodeStatus) GetWarnings() []string {
 func (x *NodeStatus) GetStorageProblems() []string {
 	if x != nil {
 		return x.StorageProblems
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDiskFullTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DiskFullTime
 	}
 	return nil
 }
@@ -640,7 +649,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x90\b\n" +
+	"\x10GetStatusRequest\"\xd2\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -666,7 +675,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x04view\x18\x13 \x01(\x04R\x04view\x12*\n" +
 	"\x11tokens_file_error\x18\x14 \x01(\tR\x0ftokensFileError\x12\x1a\n" +
 	"\bwarnings\x18( \x03(\tR\bwarnings\x12)\n" +
-	"\x10storage_problems\x18) \x03(\tR\x0fstorageProblems\x12\x18\n" +
+	"\x10storage_problems\x18) \x03(\tR\x0fstorageProblems\x12@\n" +
+	"\x0edisk_full_time\x18* \x01(\v2\x1a.google.protobuf.TimestampR\fdiskFullTime\x12\x18\n" +
 	"\arelease\x18< \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
 	"non_voting\x18= \x01(\bR\tnonVoting\x12 \n" +
@@ -728,13 +738,14 @@ var file_nerova_v1_status_proto_depIdxs = []int32{
 	5, // 2: nerova.v1.NodeStatus.private_latency:type_name -> nerova.v1.Latency
 	5, // 3: nerova.v1.NodeStatus.shared_latency:type_name -> nerova.v1.Latency
 	3, // 4: nerova.v1.NodeStatus.members:type_name -> nerova.v1.MemberStatus
-	2, // 5: nerova.v1.NodeStatus.backup:type_name -> nerova.v1.BackupStatus
-	6, // 6: nerova.v1.BackupStatus.base_time:type_name -> google.protobuf.Timestamp
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 5: nerova.v1.NodeStatus.disk_full_time:type_name -> google.protobuf.Timestamp
+	2, // 6: nerova.v1.NodeStatus.backup:type_name -> nerova.v1.BackupStatus
+	6, // 7: nerova.v1.BackupStatus.base_time:type_name -> google.protobuf.Timestamp
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_status_proto_init() }

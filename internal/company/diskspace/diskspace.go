@@ -47,6 +47,7 @@ type Monitor struct {
 	spareBytes atomic.Pointer[int64]
 	// reportTimes maps a peer's name to the time.Time of its last report.
 	reportTimes sync.Map
+	forecast    forecaster
 }
 
 // HandleReport records that the disk of the node called from is nearly full.
@@ -79,6 +80,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 func (m *Monitor) recordFreeDiskBytes(freeBytes uint64) {
 	reserve := m.ReserveBytes
 	m.spareBytes.Store(new(int64(freeBytes) - int64(reserve)))
+	m.forecast.addSample(sample{time.Now(), m.GetSpareBytes()})
 	if freeBytes >= reserve {
 		if m.ownError.Swap(nil) != nil {
 			m.Logger.Info("the disk has room again; accepting writes")

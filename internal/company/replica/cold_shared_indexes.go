@@ -31,8 +31,8 @@ var (
 	}
 )
 
-// listSharedSources is given the replica's last skip. The nodes have executed different parts of the skipped entries, so
-// each keeps its own rows up to there.
+// listSharedSources is given the replica's last skip. The nodes have executed different parts of the skipped entries,
+// so each keeps its own rows up to there.
 func (e coldExporter) listSharedSources(getSkip func() *Skip) []cold.Source {
 	sources := []cold.Source{disclosureSource, viewPageSource}
 	sources[0].DeriveRows, sources[1].DeriveRows = e.deriveDisclosureRows, e.deriveViewPages

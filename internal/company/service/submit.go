@@ -18,8 +18,8 @@ const maxInlineBytes = 16 << 10
 // Submit starts a request. It returns a refusal, or calls done exactly once: with
 // the final response, with a pending one after timeout, or with
 // ErrRequestConflict or ErrRequestExpired. done may run on the apply goroutine,
-// so it must not block or call the service. Submit copies what it keeps, and never waits for the archive. If the request
-// must, done can get any refusal.
+// so it must not block or call the service. Submit copies what it keeps, and never waits for the archive. If the
+// request must, done can get any refusal.
 func (s *Service) Submit(request Request, timeout time.Duration, done func(Response, error)) (err error) {
 	request.coldRows, err = s.coldRows.readRequestRows(cachedOnlyContext, &request)
 	if errors.Is(err, cold.ErrNeedsArchive) {

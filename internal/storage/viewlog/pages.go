@@ -18,8 +18,8 @@ func GetPagePosition(value []byte) uint64 {
 	return decoded.locations[pageRecordCount-1].index
 }
 
-// DerivePages calls put with the rows of the pages that the first size entries of a chain fill, as the shared lane writes
-// them. size is the end of a slot, and table is that of the genesis.
+// DerivePages calls put with the rows of the pages that the first size entries of a chain fill, as the shared lane
+// writes them. size is the end of a slot, and table is that of the genesis.
 func DerivePages(
 	ctx context.Context, read ReadEntriesFunc, table *consortium.Participants, size uint64,
 	put func(key, value []byte) error,

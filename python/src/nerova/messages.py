@@ -1208,6 +1208,8 @@ class NodeStatus:
     warnings: list[str] = dataclasses.field(default_factory=list)
     # Damage, failed copies, archive failures and diverged ledgers on this node.
     storage_problems: list[str] = dataclasses.field(default_factory=list)
+    # When this node's disk reaches storage.disk_reserve, at the rate of up to the last two days. Absent if it is not filling.
+    disk_full_time: datetime | None = None
     # The version of the node's program, as `nerova version` prints it.
     release: str = ""
     # Whether the company is a non-voting member, which follows the shared chain but cannot write to it.
