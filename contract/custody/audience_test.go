@@ -52,3 +52,22 @@ func BenchmarkHandoffWithViewMembers(b *testing.B) {
 		})
 	}
 }
+
+func TestInspectionOfAContainerOfRuleVersion1ShowsNoHold(t *testing.T) {
+	const member = "participant1"
+	s := newScenarioWithVersion(t, consortium.RuleVersion1)
+	s.commit(customs, Operation{Kind: KindHold, Event: Event{Remark: "narcotics"}})
+	s.Config.SetRuleVersion(consortium.RuleVersion6)
+	s.Config.Participants = consortiumtest.SetViewScope(consortiumtest.NewParticipants(s.Config, 1), member)
+	index := s.requireAction(ActionInspected, member, Operation{Kind: KindInspect})
+	entry, err := s.GetEntryFunc(contract.Shared)(index)
+	require.NoError(t, err)
+	require.NotContains(t, string(entry.ViewPart), customs)
+
+	view := bufferedState{contracttest.New(t, Contract{}).GetReader(Name), map[string][]byte{}}
+	require.NoError(t, ApplyRecord(view, s.Config, member, index, &entry))
+	container, status, err := GetViewContainer(view, s.getClock(), member, number)
+	require.NoError(t, err)
+	require.Equal(t, []any{ViewInspected, carrier, 0}, []any{status, container.Holder, len(container.Holds)})
+	require.Len(t, s.getContainer().Holds, 1)
+}

@@ -17,16 +17,26 @@ import (
 
 // countPrunedKeys returns the number of rows that company has deleted.
 func (s *scenario) countPrunedKeys(company string) (keyCount int) {
-	page, err := s.clients[company].ListEntries(s.t.Context(),
-		&nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000})
-	require.NoError(s.t, err)
-	for _, entry := range page.Entries {
-		operation, err := custody.DecodeOperation(entry.GetTransaction().GetCall().GetPayload())
-		if err == nil && entry.Origin == company && entry.Result.Status == nerovav1.Status_COMMITTED {
-			keyCount += len(operation.PrunedKeys)
+	for request := (&nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000}); ; {
+		page, err := s.clients[company].ListEntries(s.t.Context(), request)
+		require.NoError(s.t, err)
+		for _, entry := range page.Entries {
+			operation, err := custody.DecodeOperation(entry.GetTransaction().GetCall().GetPayload())
+			if err == nil && entry.Origin == company && entry.Result.Status == nerovav1.Status_COMMITTED {
+				keyCount += len(operation.PrunedKeys)
+			}
+		}
+		if request.After = page.Cursor; len(page.Entries) < int(request.PageSize) {
+			return keyCount
 		}
 	}
-	return keyCount
+}
+
+func (s *scenario) upgradeToVersion6() {
+	for _, voter := range s.Companies[:3] {
+		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--allow-draft", "--rule-version", "6",
+			"--wait", "1m", "--profile", voter.ProfileFile)
+	}
 }
 
 func TestDisclosuresStayReadableAfterTheUpgradeDeletesTheirRows(t *testing.T) {
@@ -37,10 +47,7 @@ func TestDisclosuresStayReadableAfterTheUpgradeDeletesTheirRows(t *testing.T) {
 	movement, hold := s.commit(port, newMovement("GTIN", 0)), s.commit(customs, client.Hold(&client.Custody{Remark: "x"}))
 	disclosed := s.commit(port, newMovement("INSP", 0))
 	s.commit(port, newDisclosure(disclosed, customs))
-	for _, voter := range s.Companies[:3] {
-		clustertest.RunCommand(t, s.Cluster, "governance", "upgrade-rules", "--allow-draft", "--rule-version", "6",
-			"--wait", "1m", "--profile", voter.ProfileFile)
-	}
+	s.upgradeToVersion6()
 	require.Eventually(t, func() bool { return s.countPrunedKeys(rival) == 3 && s.countPrunedKeys(port) == 1 },
 		clustertest.Timeout, 50*time.Millisecond)
 	remarks := make([]*nerovav1.Transaction, custody.RemarkAllowance+1)
