@@ -228,8 +228,7 @@ func TestReferencedEntryIsVerified(t *testing.T) {
 	entry, err := ledger.DecodeEntry(last.Entry)
 	require.NoError(t, err)
 	index := slices.Collect(entry.ViewPart.VisitReferences)[0]
-	id := f.GetConfig().GetMemberID("alice")
-	answer, err := f.newReader().ProveReferencedEntry(id, index, last.Index, math.MaxUint64)
+	answer, err := f.newReader().ProveEntry(index, f.Certificate)
 	require.NoError(t, err)
 	referenced, err := f.alice.VerifyEntry(index, &answer)
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	memberview "github.com/nerova-freight/ledger/internal/view"
 	"github.com/nerova-freight/ledger/ledger"
@@ -25,6 +27,8 @@ const (
 	// and of a fetch.
 	liveChunkBytes, repeatedChunkBytes = 64 << 10, 4 << 10
 	fetchedChunkBytes                  = wire.FullParticipantFetchBytes / 2
+	// entryReadChargeBytes is charged for each entry that is read to decide a wire.EntryRequest.
+	entryReadChargeBytes = 1 << 10
 )
 
 // viewState limits the deliveries to one view member.
@@ -281,15 +285,30 @@ func (f queuedFetch) respondWithEntry(entry *memberview.CertifiedEntry) (byteCou
 	return len(body)
 }
 
-// serveEntryFetch answers a wire.EntryRequest, and returns the size of the answer.
+// serveEntryFetch answers a wire.EntryRequest, and returns its charge in bytes.
 func (s *Server) serveEntryFetch(fetch queuedFetch) (byteCount int) {
-	var entry memberview.CertifiedEntry
-	proveEntry := func(reader *viewlog.Reader, id consortium.MemberID, end uint64) (err error) {
-		entry, err = reader.ProveReferencedEntry(id, fetch.entry.Index, fetch.entry.ReferrerIndex, end)
+	var proven memberview.CertifiedEntry
+	index, referrerIndex := fetch.entry.Index, fetch.entry.ReferrerIndex
+	err := s.readView(fetch.session.company.name, func(reader *viewlog.Reader, id consortium.MemberID, end uint64) error {
+		if max(index, referrerIndex) >= min(end, reader.Certificate.Size) {
+			return viewlog.ErrOutsideView
+		}
+		mayFetch, err := reader.IsReferenced(id, index, referrerIndex)
+		if err == nil && !mayFetch {
+			readEntry := func(index uint64) (ledger.Entry, error) {
+				byteCount += entryReadChargeBytes
+				return reader.ReadEntry(index)
+			}
+			mayFetch, err = groupkey.MayFetchEntry(s.options.GetView().Keyring.Config, readEntry, id, index, referrerIndex)
+		}
+		if err != nil || !mayFetch {
+			return cmp.Or(err, viewlog.ErrOutsideView)
+		}
+		proven, err = reader.ProveEntry(index, reader.Certificate)
 		return err
+	})
+	if err != nil {
+		return byteCount + fetch.respondWithEntry(nil)
 	}
-	if s.readView(fetch.session.company.name, proveEntry) != nil {
-		return fetch.respondWithEntry(nil)
-	}
-	return fetch.respondWithEntry(&entry)
+	return byteCount + fetch.respondWithEntry(&proven)
 }

@@ -15,8 +15,10 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	memberview "github.com/nerova-freight/ledger/internal/view"
 	"github.com/nerova-freight/ledger/internal/view/viewtest"
@@ -74,8 +76,10 @@ type viewServer struct {
 	t testing.TB
 }
 
-func newViewServer(t testing.TB) *viewServer {
-	s := &viewServer{Consortium: viewtest.New(t, nil), manualScheduler: &manualScheduler{now: time.Unix(1, 0)}, t: t}
+func newViewServer(t testing.TB) *viewServer { return newViewServerOn(t, viewtest.New(t, nil)) }
+
+func newViewServerOn(t testing.TB, voters *viewtest.Consortium) *viewServer {
+	s := &viewServer{Consortium: voters, manualScheduler: &manualScheduler{now: time.Unix(1, 0)}, t: t}
 	s.Admit(consortium.ScopeView, "alice", "bob")
 	s.Admit(consortium.ScopeFull, "carol")
 	s.Server = NewServer(Options{
@@ -299,6 +303,31 @@ func TestRemovedViewMemberGetsItsRecordsUpToItsRemoval(t *testing.T) {
 	require.False(t, bytes.Contains(alice.received, []byte(secret)))
 }
 
+func (c *viewClient) fetchEntry(index, referrerIndex uint64) *memberview.CertifiedEntry {
+	request := wire.EntryRequest{Index: index, ReferrerIndex: referrerIndex}
+	response, err := wire.DecodeEntryResponse(c.exchange(wire.KindEntryRequest, 0, request.Encode())[0].Body)
+	require.NoError(c.server.t, err)
+	return response.Entry
+}
+
+// A later entry can use the key that a rejected one has granted, which only its sender has received.
+func TestViewMemberFetchesARejectedEntryOnlyIfItsGrantNamesIt(t *testing.T) {
+	s := newViewServerOn(t, viewtest.New(t, custody.Contract{}))
+	operation := custody.Operation{Kind: custody.KindRemark, Container: "CSQU3054383"}
+	operation.Event.Remark = "dent"
+	index := s.Certificate.Size + 1
+	request := new(groupkey.Sealer).StartRequest(s.options.GetView().Keyring, "company0", index)
+	payload, err := request.AppendSealed(nil, 0, &operation, []string{"company0", "alice"})
+	require.NoError(t, err)
+	s.commit(s.NewBatch("company0", ledger.Transaction{Contract: custody.Name, Payload: payload}))
+
+	alice := s.connectAndCatchUp("alice")
+	entry, err := alice.VerifyEntry(index, alice.fetchEntry(index, 0))
+	require.NoError(t, err)
+	require.Equal(t, custody.CodeUnknownContainer, entry.Outcome.Code)
+	require.Nil(t, s.connect("bob").fetchEntry(index, 0))
+}
+
 func TestViewMemberFetchesOnlyTheEntryThatItsRecordReferences(t *testing.T) {
 	s := newViewServer(t)
 	var indexes []uint64
@@ -307,18 +336,11 @@ func TestViewMemberFetchesOnlyTheEntryThatItsRecordReferences(t *testing.T) {
 		s.commit(s.NewBatch("company0", viewtest.NewWrite("box", member)))
 	}
 	alice := s.connectAndCatchUp("alice")
-	fetch := func(index, referrerIndex uint64) *memberview.CertifiedEntry {
-		request := wire.EntryRequest{Index: index, ReferrerIndex: referrerIndex}
-		answers := alice.exchange(wire.KindEntryRequest, 0, request.Encode())
-		response, err := wire.DecodeEntryResponse(answers[0].Body)
-		require.NoError(t, err)
-		return response.Entry
-	}
-	entry, err := alice.VerifyEntry(indexes[1], fetch(indexes[1], indexes[2]))
+	entry, err := alice.VerifyEntry(indexes[1], alice.fetchEntry(indexes[1], indexes[2]))
 	require.NoError(t, err)
 	require.Equal(t, "box bob", string(entry.Transaction.Payload))
-	require.Nil(t, fetch(indexes[0], indexes[2]))
-	require.Nil(t, fetch(indexes[0], indexes[1]), "a reference of a referenced entry")
+	require.Nil(t, alice.fetchEntry(indexes[0], indexes[2]))
+	require.Nil(t, alice.fetchEntry(indexes[0], indexes[1]), "a reference of a referenced entry")
 }
 
 // discardingConnection counts the frames that it is sent, and keeps the last.

@@ -51,7 +51,7 @@ func DecodeViewDelivery(body []byte) (ViewDelivery, error) {
 }
 
 // EntryRequest asks for the shared entry at Index. The entry at ReferrerIndex must be in one of the sender's logs, and
-// must be that entry or reference it.
+// must be that entry or reference it. Otherwise groupkey.MayFetchEntry decides.
 type EntryRequest struct{ Index, ReferrerIndex uint64 }
 
 // Encode returns the fields in order.

@@ -35,6 +35,8 @@ type appender struct {
 	batchedCount int
 	hasher       hasher
 	scratch      []byte
+	// prefetchSum keeps the compiler from removing the loads of prefetchHeads.
+	prefetchSum byte
 }
 
 // getHead returns the head with id, which is valid until its next call.
@@ -107,6 +109,7 @@ func (a *appender) appendPending(
 ) []consortium.MemberID {
 	a.hashBatchedEntries()
 	for records := range slices.Chunk(a.pending, maxBatchedEntryCount) {
+		a.prefetchHeads(records)
 		for _, record := range records {
 			a.scratch = view.AppendRecordLeaf(a.scratch[:0], record.index, &a.entryHashes[record.entryOffset])
 			a.hasher.addLeaf(a.scratch)
@@ -122,4 +125,22 @@ func (a *appender) appendPending(
 	}
 	a.discardPending()
 	return changed
+}
+
+// prefetchHeads loads the heads of records into the processor's cache, in one short loop whose misses overlap.
+func (a *appender) prefetchHeads(records []pendingRecord) {
+	var sum byte
+	for _, record := range records {
+		if int(record.id) >= len(a.heads) {
+			continue
+		}
+		loaded := &a.heads[record.id]
+		for index := 0; index < len(loaded.edge.Hashes); index += 2 {
+			sum += loaded.edge.Hashes[index][0]
+		}
+		if len(loaded.locations) > 0 && loaded.name != "" {
+			sum += loaded.locations[0] + loaded.locations[len(loaded.locations)-1] + loaded.name[0]
+		}
+	}
+	a.prefetchSum = sum
 }

@@ -65,29 +65,19 @@ func (r *Reader) ProveEntry(index uint64, certificate ledger.Certificate) (view.
 	return proven, err
 }
 
-// ProveReferencedEntry is ProveEntry for the member with id. The entry at referrerIndex must be in one of its logs, and
-// must be that at index or reference it. Both indexes must be below endIndex.
-func (r *Reader) ProveReferencedEntry(
-	id consortium.MemberID, index, referrerIndex, endIndex uint64,
-) (view.CertifiedEntry, error) {
-	if max(index, referrerIndex) >= min(endIndex, r.Certificate.Size) {
-		return view.CertifiedEntry{}, ErrOutsideView
-	}
-	referrer, err := r.readEntry(referrerIndex)
-	if err != nil {
-		return view.CertifiedEntry{}, err
-	}
+// IsReferenced reports whether the entry at referrerIndex is in a log of the member with id, and is the one at index or
+// references it.
+func (r *Reader) IsReferenced(id consortium.MemberID, index, referrerIndex uint64) (bool, error) {
+	referrer, err := r.ReadEntry(referrerIndex)
 	isReferenced := index == referrerIndex
 	for referenced := range referrer.ViewPart.VisitReferences {
 		isReferenced = isReferenced || referenced == index
 	}
-	if !isReferenced || !referrer.ViewPart.IsInLog(id) && !referrer.ViewPart.IsInLog(ledger.PublicLogID) {
-		return view.CertifiedEntry{}, ErrOutsideView
-	}
-	return r.ProveEntry(index, r.Certificate)
+	return isReferenced && (referrer.ViewPart.IsInLog(id) || referrer.ViewPart.IsInLog(ledger.PublicLogID)), err
 }
 
-func (r *Reader) readEntry(index uint64) (ledger.Entry, error) {
+// ReadEntry returns the decoded entry at index.
+func (r *Reader) ReadEntry(index uint64) (ledger.Entry, error) {
 	data, err := r.Chain.Get(r.Context, index)
 	if err != nil {
 		return ledger.Entry{}, err
@@ -161,7 +151,7 @@ func (r *Reader) readRecord(at location) (view.Record, error) {
 		return view.Record{Index: at.index, Entry: entry}, err
 	}
 	if r.headerIndex != at.index {
-		header, err := r.readEntry(at.index)
+		header, err := r.ReadEntry(at.index)
 		if err != nil {
 			return view.Record{}, err
 		}

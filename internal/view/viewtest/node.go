@@ -63,6 +63,20 @@ func (n *Node) open() {
 // Flush makes the lane durable.
 func (n *Node) Flush() { require.NoError(n.t, n.BeginFlush().Commit()) }
 
+// CountStoredBytes returns the size of the files of the lane's chain. No Restart may follow.
+func (n *Node) CountStoredBytes() (byteCount int64) {
+	flush := n.Storage.Chain.BeginFlush()
+	require.NoError(n.t, flush.Commit())
+	flush.Confirm()
+	byteCount = flush.Mark.GetActiveBytes()
+	sizes, err := n.Storage.Chain.ListLocalSegments()
+	require.NoError(n.t, err)
+	for _, size := range sizes {
+		byteCount += size
+	}
+	return byteCount
+}
+
 // Restart returns the node to its last Flush.
 func (n *Node) Restart() {
 	require.NoError(n.t, n.opened.Close())

@@ -59,6 +59,8 @@ type lightMember struct {
 	t    *testing.T
 	name string
 	stop func()
+	// containers are some that the test has given it.
+	containers []string
 
 	mutex    sync.Mutex
 	view     *viewtest.Member
@@ -208,9 +210,15 @@ func TestLightMembersFollowTheirViewsAcrossLeaderChangesARestartAndAnEpoch(t *te
 	o.requireOutput(voters[0], "forwarder1 (participant, view)", "governance", "show")
 	foreign, _ := o.registerContainer(voters[0])
 	writeEverywhere := func() {
-		o.registerContainer(voters[1])
 		for _, member := range members {
+			given, _ := o.registerContainer(voters[1])
+			o.runAs(voters[1], "container", "handoff", given, "--to", member.name, "--remark", "dent")
+			require.Equal(t, []string{""}, member.commit(
+				custody.Operation{Kind: custody.KindHandoff, Container: given, Company: voters[2].Name}))
+			member.containers = append(member.containers, given)
+
 			own := member.registerContainers(20)
+			member.containers = append(member.containers, own)
 			require.Equal(t, []string{"", "already_registered"}, member.commit(
 				custody.Operation{Kind: custody.KindHandoff, Container: own, Company: voters[0].Name},
 				custody.Operation{Kind: custody.KindRegister, Container: own}))
@@ -236,9 +244,15 @@ func TestLightMembersFollowTheirViewsAcrossLeaderChangesARestartAndAnEpoch(t *te
 
 	enactChange(t, o.Cluster, voters[:3], "set-limits", "--quota", "9000")
 	writeEverywhere()
-	for _, member := range members {
+	for index, member := range members {
 		member.requireViewEqualsFilteredLedger(voters[3])
-		require.False(t, bytes.Contains(member.received, []byte(foreign)))
+		member.stop()
+		for _, container := range member.containers {
+			require.True(t, bytes.Contains(member.received, []byte(container)), container)
+		}
+		for _, container := range append(members[1-index].containers, foreign) {
+			require.False(t, bytes.Contains(member.received, []byte(container)), container)
+		}
 	}
 	o.auditCompany(voters[0])
 }
