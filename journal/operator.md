@@ -28,3 +28,15 @@ assigned container then go to no giver at all.
 - Each change of the operator names the previous one in its output. A feed thus finds a former operator, and a correction its event's reader, without reading the moves in between.
 - An open assignment sets the row's flag for the extensions, so only its container's moves read the operator's row. The first move after its expiry deletes it.
 - A change of the operator counts as a change of the summary. The container index and the feeds then take the path of a correction, and needed no column.
+
+**Measured.** A handoff has the same reads, writes and lengths as one without an operator if the operator is its giver or receiver, or the lease has ended. A third company as the
+operator, or an open assignment, costs it two reads. `BenchmarkHandoff` under rule version 6 took a median of 1.06 µs both before and after the change, in 25 alternating runs each
+on a busy machine, which ranged from 0.77 to 1.21 µs. A node's query reads the operator's row once for each entry that it cannot decrypt. That cost was not measured.
+
+**The model test** passed 1,000 seeds of 2,000 steps. Its 40 default seeds fail for 79 of the 89 programs that each lack one condition of the rules or of their queries.
+Of the other ten, seven only save a read or bytes, one limits a search to 100,000 changes, one has its own test in `contract/custody`, and one has no effect until a second rule sets `HasRow`.
+
+**Wrong guesses.**
+
+- An assignment first had its own rule for a corrected shared time. The model showed that a second correction revived an assignment which the first had shortened. It now shares the rule of offers.
+- Refusing these operations under rule version 5 looked harmless. The refusal covers the whole request, so it failed the handoffs that an SDK had batched with them. Both SDKs now keep them apart until one has run.
