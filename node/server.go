@@ -49,6 +49,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		Genesis:         n.Genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 		ContainerIndexDirectory: filepath.Join(n.Config.DataDirectory, "container-index"),
 		ContainerIndexBytes:     int64(n.Config.Storage.GetContainerIndexMemory()),
+		IsDiskFull:              n.disks.IsOwnDiskFull,
 	})
 	if err != nil {
 		return err

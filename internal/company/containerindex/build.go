@@ -29,7 +29,7 @@ type build struct {
 	// size is the number of added entries.
 	size atomic.Uint64
 
-	// mutex guards the rest, and is not held during I/O.
+	// mutex guards the rest. It is held during no other I/O than that of the spill file.
 	mutex sync.RWMutex
 	*table
 	// config is nil until setConfig. prefixOwners holds its reserved prefixes, on which the rows' owners rest.
@@ -37,7 +37,18 @@ type build struct {
 	prefixOwners map[string]string
 }
 
-func newBuild() *build { return &build{extension: semaphore.NewWeighted(1), table: newTable()} }
+func newBuild(options *Options) *build {
+	return &build{extension: semaphore.NewWeighted(1), table: newTable(options.Directory, options.MemoryBytes)}
+}
+
+// close frees the spill file. A list that still uses the build continues without an index. b may be nil.
+func (b *build) close() {
+	if b != nil {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.spill.close()
+	}
+}
 
 // setConfig invalidates the rows whose owner config may have changed.
 func (b *build) setConfig(config *consortium.Config) {
@@ -110,17 +121,22 @@ func (b *build) addEntry(source *custodyquery.Source, entry *custody.HistoryEntr
 		values = rowValues{flags: flagUnresolved}
 	}
 	b.addVersion(address, entry.Index, &values, true)
-	return nil
+	return b.spill.getError()
 }
 
-// addStateRows fills an empty build with an unresolved row for each container in the view of source.
-func (b *build) addStateRows(source *custodyquery.Source) error {
+// addStateRows fills an empty build with an unresolved row for each container in the view of source. It calls yield
+// between steps, and ends with its error.
+func (b *build) addStateRows(source *custodyquery.Source, yield func() error) (stepErr error) {
 	size := source.Query.GetProgress().Applied.Size
 	b.size.Store(size)
-	return custody.VisitNumbers(source.Query.GetScan(custody.Name), "", "", func(number string) bool {
+	err := custody.VisitNumbers(source.Query.GetScan(custody.Name), "", "", func(number string) bool {
 		b.addVersion(b.findRow(encodeKey(number)), size-1, &rowValues{flags: flagUnresolved}, false)
-		return true
+		if b.rowCount%maxChunkRowCount == 0 {
+			stepErr = cmp.Or(b.spill.getError(), yield())
+		}
+		return stepErr == nil
 	})
+	return cmp.Or(stepErr, err)
 }
 
 // resolveRow stores the values of container number in the view of source, unless its row has changed since. The build
@@ -138,7 +154,11 @@ func (b *build) resolveRow(source *custodyquery.Source, number string) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if address := b.findRow(encodeKey(number)); address.row.changeIndex < source.Query.GetProgress().Applied.Size {
+	address := b.findRow(encodeKey(number))
+	if err := b.spill.getError(); err != nil {
+		return err
+	}
+	if address.row.changeIndex < source.Query.GetProgress().Applied.Size {
 		b.setValues(address, &values)
 	} else {
 		b.hasPendingRows = true

@@ -2,11 +2,12 @@ package containerindex
 
 import (
 	"bufio"
-	"context"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -18,11 +19,12 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// A checkpoint is an S2 stream, which has checksums, of length-prefixed blocks: the header, the rows in key order, and
-// an empty block. Raise checkpointVersion when the layout or the meaning of a custody.Summary changes. A node then
-// rebuilds its index.
+// A checkpoint is an S2 stream, which has checksums, of length-prefixed blocks: the header, a block for each chunk in
+// key order, and an empty block. A chunk's block has the companies and the moves that no earlier one has defined, and
+// its rows. Raise checkpointVersion when the layout or the meaning of a custody.Summary changes. A node then rebuilds
+// its index.
 const (
-	checkpointVersion  = 3
+	checkpointVersion  = 4
 	checkpointFileName = "checkpoint"
 	maxBlockBytes      = 16 << 20
 )
@@ -31,34 +33,35 @@ func (x *Index) getCheckpointPath() string {
 	return filepath.Join(x.options.Directory, checkpointFileName)
 }
 
-// saveCheckpoint stores the rows of current after its first size entries, whose hash is root.
-func (x *Index) saveCheckpoint(ctx context.Context, current *build, size uint64, root ledger.Hash) error {
+// saveCheckpoint stores the rows of current after its first size entries, whose hash is root. It calls yield after each
+// chunk, and ends with its error, as loadCheckpoint does.
+func (x *Index) saveCheckpoint(current *build, size uint64, root ledger.Hash, yield func() error) error {
 	err := os.MkdirAll(x.options.Directory, 0o700)
 	files, listErr := os.ReadDir(x.options.Directory)
 	for _, file := range files {
 		if file.Name() != checkpointFileName { // A killed process has left it.
-			err = errors.Join(err, os.Remove(filepath.Join(x.options.Directory, file.Name())))
+			err = errors.Join(err, os.RemoveAll(filepath.Join(x.options.Directory, file.Name())))
 		}
 	}
 	if err = errors.Join(err, listErr); err != nil {
 		return err
 	}
 	return atomicfile.Write(x.getCheckpointPath(), 0o600, func(file io.Writer) error {
-		return current.writeCheckpoint(ctx, file, size, root)
+		return current.writeCheckpoint(file, size, root, yield)
 	})
 }
 
-// loadCheckpoint returns the stored build if isValid accepts its header.
-func (x *Index) loadCheckpoint(isValid func(loaded *build, root ledger.Hash) bool) (*build, error) {
+// loadCheckpoint fills the empty build loaded, if isValid accepts it once it has the header.
+func (x *Index) loadCheckpoint(loaded *build, yield func() error, isValid func(root ledger.Hash) bool) error {
 	file, err := os.Open(x.getCheckpointPath())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	return readCheckpoint(file, isValid)
+	return loaded.readCheckpoint(file, isValid, yield)
 }
 
-func (b *build) writeCheckpoint(ctx context.Context, file io.Writer, size uint64, root ledger.Hash) error {
+func (b *build) writeCheckpoint(file io.Writer, size uint64, root ledger.Hash, yield func() error) error {
 	output := s2.NewWriter(file, s2.WriterConcurrency(1))
 	block := append(append([]byte{checkpointVersion}, root[:]...), b.keyDigest[:]...)
 	block = codec.AppendCount(codec.AppendUint(block, size), b.timeCorrectionCount)
@@ -66,65 +69,110 @@ func (b *build) writeCheckpoint(ctx context.Context, file io.Writer, size uint64
 	block = codec.AppendMap(block, b.prefixOwners, codec.AppendString)
 	b.mutex.RUnlock()
 	var framed []byte
-	for last := (rowKey{}); ; block, last = b.appendRows(block[:0], last, size) {
-		framed = codec.AppendBytes(framed[:0], block)
-		if _, err := output.Write(framed); err != nil || len(block) == 0 || ctx.Err() != nil {
-			return errors.Join(err, output.Close(), ctx.Err())
+	for encoder := (&chunkEncoder{build: b, size: size}); ; block = encoder.appendNextChunk(block[:0]) {
+		err := b.spill.getError()
+		if err == nil {
+			framed = codec.AppendBytes(framed[:0], block)
+			_, err = output.Write(framed)
+		}
+		if err = cmp.Or(err, yield()); err != nil || len(block) == 0 {
+			return errors.Join(err, output.Close())
 		}
 	}
 }
 
-// appendRows appends the rows of one chunk that follow the key after, and returns the last one's key.
-func (b *build) appendRows(block []byte, after rowKey, size uint64) (_ []byte, last rowKey) {
-	b.mutex.RLock()
-	defer b.mutex.RUnlock()
-	for chunkIndex := b.findRow(after).chunkIndex; chunkIndex < len(b.chunks) && len(block) == 0; chunkIndex++ {
-		rows := b.chunks[chunkIndex].rows
-		for offset := range rows {
-			if last = rows[offset].key; after.isBefore(last) {
-				values := b.unpackRow(b.findVersion(&rows[offset], size))
-				block = appendRow(block, last, &values)
-			}
-		}
-	}
-	return block, last
+// chunkEncoder encodes a build as it was after its first size entries, while that changes.
+type chunkEncoder struct {
+	*build
+	size uint64
+	// lastKey is that of the last encoded row.
+	lastKey rowKey
+	// companyCount companies are defined, and for each move ID the move with that serial number.
+	companyCount  int
+	serialNumbers []uint64
+	buffer        rowBuffer
+	encodedRows   []byte
 }
 
-func appendRow(block []byte, key rowKey, values *rowValues) []byte {
-	summary := &values.summary
-	for _, number := range [...]uint64{key[0], key[1], summary.MoveIndex, uint64(summary.LatestSecond)} {
+// appendNextChunk appends nothing after the last row.
+func (e *chunkEncoder) appendNextChunk(block []byte) []byte {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	var rows []packedRow
+	for chunkIndex := e.findChunk(e.lastKey); chunkIndex < len(e.chunks) && len(rows) == 0; chunkIndex++ {
+		rows = selectRowsAfter(e.chunks[chunkIndex].readRows(&e.spill, &e.buffer), e.lastKey)
+	}
+	if len(rows) == 0 {
+		return block
+	}
+	block = codec.AppendList(block, e.companies[e.companyCount:], codec.AppendString)
+	e.companyCount, e.encodedRows = len(e.companies), e.encodedRows[:0]
+	e.serialNumbers = append(e.serialNumbers, make([]uint64, len(e.moves)-len(e.serialNumbers))...)
+	var newMoveIDs []uint32
+	for offset := range rows {
+		version := e.findVersion(&rows[offset], e.size)
+		if serialNumber := e.moves[version.moveID].serialNumber; e.serialNumbers[version.moveID] != serialNumber {
+			e.serialNumbers[version.moveID], newMoveIDs = serialNumber, append(newMoveIDs, version.moveID)
+		}
+		key := rows[offset].key
+		e.encodedRows = appendRow(codec.AppendUint(codec.AppendUint(e.encodedRows, key[0]-e.lastKey[0]), key[1]), version)
+		e.lastKey = key
+	}
+	block = codec.AppendList(block, newMoveIDs, func(block []byte, id uint32) []byte {
+		return appendMove(codec.AppendUint(block, uint64(id)), &e.moves[id].MoveDetails)
+	})
+	return append(block, e.encodedRows...)
+}
+
+// appendRow appends the values of row. Its times are near each other, and so are stored as differences.
+func appendRow(block []byte, row *packedRow) []byte {
+	for _, number := range [...]uint64{
+		row.moveIndex, uint64(row.moveID), uint64(row.holder), uint64(row.owner), uint64(row.giver),
+	} {
 		block = codec.AppendUint(block, number)
 	}
-	block = codec.AppendInt(codec.AppendInt(block, summary.HeldSince), summary.EventTime.UnixMilli)
-	block = codec.AppendInt(codec.AppendInt(block, int64(summary.EventTime.OffsetMinutes)), summary.InYardSince)
-	for _, text := range values.listTexts() {
+	for _, number := range [...]int64{
+		row.heldSince, row.inYardSince ^ row.heldSince, row.eventTime - row.heldSince,
+		int64(row.latestSecond) - row.eventTime/1000, int64(row.offsetMinutes),
+	} {
+		block = codec.AppendInt(block, number)
+	}
+	return append(block, byte(row.flags&^flagFirstVersion), byte(row.state), byte(row.access))
+}
+
+// readRow reverses appendRow, for a dictionary of companyCount companies.
+func readRow(reader *codec.Reader, row *packedRow, companyCount int) {
+	row.moveIndex, row.moveID = reader.ReadUint(), uint32(reader.ReadUint())
+	for _, id := range [...]*companyID{&row.holder, &row.owner, &row.giver} {
+		*id = companyID(reader.ReadSize(companyCount - 1))
+	}
+	row.heldSince = reader.ReadInt()
+	row.inYardSince, row.eventTime = reader.ReadInt()^row.heldSince, reader.ReadInt()+row.heldSince
+	row.latestSecond, row.offsetMinutes = uint32(reader.ReadInt()+row.eventTime/1000), int16(reader.ReadInt())
+	row.flags, row.state = rowFlags(reader.ReadUint8()), custody.LocationState(reader.ReadUint8())
+	row.access = custody.Access(reader.ReadUint8())
+}
+
+func listTexts(move *custody.MoveDetails) [6]*string {
+	return [...]*string{
+		&move.EventType, &move.Location, &move.Facility, &move.Vessel, &move.Voyage, &move.OutsideParty.Name,
+	}
+}
+
+func appendMove(block []byte, move *custody.MoveDetails) []byte {
+	for _, text := range listTexts(move) {
 		block = codec.AppendString(block, *text)
 	}
-	block = append(block, byte(values.flags), byte(summary.Access), byte(summary.OutsideParty.Access), byte(summary.Load))
-	return codec.AppendBool(codec.AppendBool(block, summary.OutsideParty.IsPresent), summary.IsDated)
+	return codec.AppendBool(append(block, byte(move.OutsideParty.Access), byte(move.Load)), move.OutsideParty.IsPresent)
 }
 
-func (v *rowValues) listTexts() [10]*string {
-	summary := &v.summary
-	return [...]*string{
-		&v.holder, &v.owner, &summary.Holder, &summary.Giver, &summary.EventType,
-		&summary.Location, &summary.Facility, &summary.Vessel, &summary.Voyage, &summary.OutsideParty.Name,
-	}
-}
-
-func readRow(reader *codec.Reader, values *rowValues) rowKey {
-	key, summary := rowKey{reader.ReadUint(), reader.ReadUint()}, &values.summary
-	summary.MoveIndex, summary.LatestSecond = reader.ReadUint(), uint32(reader.ReadUint())
-	summary.HeldSince = reader.ReadInt()
-	summary.EventTime = custody.EventTime{UnixMilli: reader.ReadInt(), OffsetMinutes: int(reader.ReadInt())}
-	summary.InYardSince = reader.ReadInt()
-	for _, text := range values.listTexts() {
+func readMove(reader *codec.Reader) (move custody.MoveDetails) {
+	for _, text := range listTexts(&move) {
 		*text = reader.ReadString()
 	}
-	values.flags, summary.Access = rowFlags(reader.ReadUint8()), custody.Access(reader.ReadUint8())
-	summary.OutsideParty.Access, summary.Load = custody.Access(reader.ReadUint8()), custody.LoadStatus(reader.ReadUint8())
-	summary.OutsideParty.IsPresent, summary.IsDated = reader.ReadBool(), reader.ReadBool()
-	return key
+	move.OutsideParty.Access, move.Load = custody.Access(reader.ReadUint8()), custody.LoadStatus(reader.ReadUint8())
+	move.OutsideParty.IsPresent = reader.ReadBool()
+	return move
 }
 
 func readBlock(input *bufio.Reader) (*codec.Reader, error) {
@@ -140,31 +188,75 @@ func readBlock(input *bufio.Reader) (*codec.Reader, error) {
 	return codec.NewReader(block), err
 }
 
-func readCheckpoint(file io.Reader, isValid func(loaded *build, root ledger.Hash) bool) (*build, error) {
-	input, loaded := bufio.NewReader(s2.NewReader(file)), newBuild()
+func (b *build) readCheckpoint(file io.Reader, isValid func(root ledger.Hash) bool, yield func() error) error {
+	input := bufio.NewReader(s2.NewReader(file))
 	reader, err := readBlock(input)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var root ledger.Hash
 	reader.ReadVersion("container index", checkpointVersion)
 	reader.ReadInto(root[:])
-	reader.ReadInto(loaded.keyDigest[:])
-	loaded.size.Store(reader.ReadUint())
-	loaded.timeCorrectionCount = reader.ReadSize(maxBlockBytes)
-	loaded.prefixOwners = codec.ReadMap(reader, (*codec.Reader).ReadString)
-	if reader.Finish() == nil && !isValid(loaded, root) {
-		return nil, errors.New("the checkpoint belongs to another chain, shared time or set of encryption keys")
+	reader.ReadInto(b.keyDigest[:])
+	b.size.Store(reader.ReadUint())
+	b.timeCorrectionCount = reader.ReadSize(maxBlockBytes)
+	b.prefixOwners = codec.ReadMap(reader, (*codec.Reader).ReadString)
+	if reader.Finish() == nil && !isValid(root) {
+		return errors.New("the checkpoint belongs to another chain, shared time or set of encryption keys")
 	}
-	var values rowValues
-	for reader.Finish() == nil {
+	decoder := &chunkDecoder{build: b}
+	for err = reader.Finish(); err == nil; err = cmp.Or(reader.Finish(), b.spill.getError(), yield()) {
 		if reader, err = readBlock(input); err != nil || reader.Len() == 0 {
-			return loaded, err
+			break
 		}
-		for reader.Len() > 0 && reader.Err() == nil {
-			key := readRow(reader, &values)
-			loaded.addVersion(loaded.findRow(key), loaded.size.Load()-1, &values, false)
-		}
+		decoder.readChunk(reader)
 	}
-	return nil, reader.Finish()
+	return err
+}
+
+// chunkDecoder fills an empty build with the blocks of a chunkEncoder.
+type chunkDecoder struct {
+	*build
+	lastKey rowKey
+	// loadedMoveIDs holds the build's ID for each of the checkpoint's. Each defined move has a row in its block.
+	loadedMoveIDs []uint32
+	buffer        rowBuffer
+}
+
+func (d *chunkDecoder) readChunk(reader *codec.Reader) {
+	for _, name := range codec.ReadList(reader, math.MaxUint16, (*codec.Reader).ReadString) {
+		d.internCompany(name)
+	}
+	definedIDs := codec.ReadList(reader, maxChunkRowCount, func(reader *codec.Reader) uint32 {
+		id := reader.ReadSize(math.MaxInt32)
+		d.loadedMoveIDs = append(d.loadedMoveIDs, make([]uint32, max(0, id+1-len(d.loadedMoveIDs)))...)
+		d.loadedMoveIDs[id] = d.retainMove(new(readMove(reader)))
+		return d.loadedMoveIDs[id]
+	})
+	rows := d.buffer[:0]
+	for reader.Len() > 0 && reader.Err() == nil && len(rows) < maxChunkRowCount {
+		d.lastKey = rowKey{d.lastKey[0] + reader.ReadUint(), reader.ReadUint()}
+		row := packedRow{key: d.lastKey, changeIndex: d.size.Load() - 1}
+		if readRow(reader, &row, len(d.companies)); int(row.moveID) >= len(d.loadedMoveIDs) {
+			reader.Fail("a row of the checkpoint has the undefined move %d", row.moveID)
+		}
+		rows = append(rows, row)
+	}
+	if reader.Err() != nil || len(rows) == 0 {
+		return
+	}
+	for offset := range rows {
+		rows[offset].moveID = d.loadedMoveIDs[rows[offset].moveID]
+		d.moves[rows[offset].moveID].referenceCount++
+	}
+	for _, id := range definedIDs {
+		d.releaseMove(id)
+	}
+	target := d.chunks[0]
+	if d.rowCount > 0 {
+		target = d.insertChunk(len(d.chunks), rows[0].key)
+	}
+	d.setRows(target, rows)
+	d.rowCount += len(rows)
+	d.spillRows()
 }

@@ -1,6 +1,7 @@
 package containerindex
 
 import (
+	"runtime"
 	"strings"
 
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -19,12 +20,15 @@ type dictionary struct {
 	// moveHashes is apart from moves, because a scan reads only the hashes.
 	moveHashes  []labelHashes
 	freeMoveIDs []uint32
+	// addedMoveCount numbers the moves, whose IDs are reused.
+	addedMoveCount uint64
 }
 
 type internedMove struct {
 	custody.MoveDetails
 	labels         labels
 	referenceCount int
+	serialNumber   uint64
 }
 
 func newDictionary() dictionary {
@@ -60,9 +64,20 @@ func (d *dictionary) addMove(move custody.MoveDetails) (id uint32) {
 		id = uint32(len(d.moves))
 		d.moves, d.moveHashes = append(d.moves, internedMove{}), append(d.moveHashes, labelHashes{})
 	}
-	d.moves[id], d.moveIDs[move] = internedMove{MoveDetails: move, labels: getMoveLabels(&move)}, id
+	d.addedMoveCount++
+	d.moves[id] = internedMove{MoveDetails: move, labels: getMoveLabels(&move), serialNumber: d.addedMoveCount}
+	d.moveIDs[move] = id
 	d.moveHashes[id] = d.moves[id].labels.computeHashes()
 	return id
+}
+
+// prefetchHashes moves the label hashes of rows into the processor's cache, in a loop whose misses overlap.
+func (d *dictionary) prefetchHashes(rows []packedRow) {
+	var sum uint32
+	for offset := range rows {
+		sum += d.moveHashes[rows[offset].moveID][0]
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (d *dictionary) releaseMove(id uint32) {

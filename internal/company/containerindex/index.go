@@ -1,12 +1,13 @@
 // Package containerindex lists containers by owner, holder, location, voyage and time held.
 //
 // Those values follow from each container's history, so a list can always compute them from its view of the ledger.
-// The index caches them in memory, and a list reads the history only for what the index lacks:
+// The index caches them, and a list reads the history only for what the index lacks:
 //
 //   - A node builds the index in the background after its first list, so a node without lists does no work.
 //   - The index follows the shared chain. It applies a plain move to its row. Any other change, such as a correction,
 //     makes the row unresolved until the history has been read.
 //   - A replaced row stays in an undo log for some time, so that later pages show the position of the first.
+//   - Above its memory limit it keeps only statistics and recently changed rows in memory, and the rest in a file.
 //   - A checkpoint file shortens the build after a restart. It counts only if the chain has its root hash.
 package containerindex
 
@@ -19,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/background"
 )
 
 // maxListLagCount is the number of entries that a list adds to the index itself.
@@ -26,10 +28,14 @@ const maxListLagCount = 100_000
 
 // Options configure an Index.
 type Options struct {
-	// Directory holds the checkpoint file, and nothing else.
+	// Directory holds the checkpoint file and the spill file, and nothing else.
 	Directory string
-	// MemoryBytes is the size above which the node keeps no index.
+	// MemoryBytes limits the index's memory. If its statistics alone need more, the node keeps no index.
 	MemoryBytes int64
+	// Budget paces the maintenance, and may be nil.
+	Budget *background.Budget
+	// IsDiskFull, unless nil, reports that the index must give up its spill file.
+	IsDiskFull func() bool
 	// RunQuery calls read if the node is available.
 	RunQuery  func(ctx context.Context, read func(*replica.Query) error) error
 	NewSource func(*replica.Query) *custodyquery.Source

@@ -74,7 +74,7 @@ func (l *listing) scanIndex(current *build) error {
 		current.mutex.RLock()
 		candidates, unreadableCount = current.scanRows(candidates[:0], l.filter, l.IndexedSize, l.last)
 		current.mutex.RUnlock()
-		if !current.matchesConfig(l.source.Clock.Config) {
+		if current.spill.getError() != nil || !current.matchesConfig(l.source.Clock.Config) {
 			return l.scanState()
 		}
 		for index := range candidates {

@@ -3,8 +3,10 @@ package containerindex
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -52,6 +54,9 @@ func drawFilter(random *rand.Rand) *matcher {
 	}
 	filter.InYardBefore = drawItem[int64](random, 0, 0, 0, 9, 2000)
 	filter.Holder = drawItem(random, "", "", "port1", fmt.Sprint("depot", random.IntN(500)))
+	if random.IntN(3) == 0 { // Labels alone let a scan skip the blocks of a spilled chunk.
+		filter = &Filter{Facility: filter.Facility, Voyage: fmt.Sprint(random.IntN(1500), "W")}
+	}
 	return newMatcher(filter)
 }
 
@@ -63,8 +68,22 @@ type tableFixture struct {
 
 const fixtureSize = 24_000
 
-func newTableFixture(random *rand.Rand, undoCapacity uint32) tableFixture {
-	fixture, rows := tableFixture{newBuild(), map[uint64]map[string]rowValues{}}, map[string]rowValues{}
+// runWithMemoryLimits runs test with all rows resident, and with room for about a tenth of them.
+func runWithMemoryLimits(t *testing.T, test func(t *testing.T, memoryBytes int64)) {
+	t.Run("resident", func(t *testing.T) { test(t, 1<<30) })
+	t.Run("spilled", func(t *testing.T) { test(t, smallMemoryBytes) })
+}
+
+const smallMemoryBytes = 1 << 20
+
+func newTestBuild(t *testing.T, memoryBytes int64) *build {
+	created := newBuild(&Options{Directory: t.TempDir(), MemoryBytes: memoryBytes})
+	t.Cleanup(created.close)
+	return created
+}
+
+func newTableFixture(t *testing.T, random *rand.Rand, undoCapacity uint32, memoryBytes int64) tableFixture {
+	fixture, rows := tableFixture{newTestBuild(t, memoryBytes), map[uint64]map[string]rowValues{}}, map[string]rowValues{}
 	fixture.undoCapacity = undoCapacity
 	for index := range uint64(fixtureSize) {
 		number := fmt.Sprint(drawItem(random, "0", "TSTU", "ZZZZZZZZZZZZZZZZZZZZ"), random.IntN(2000))
@@ -77,6 +96,7 @@ func newTableFixture(random *rand.Rand, undoCapacity uint32) tableFixture {
 			fixture.snapshots[index+1] = maps.Clone(rows)
 		}
 	}
+	require.Equal(t, memoryBytes == smallMemoryBytes, fixture.spill.slotCount > 0)
 	return fixture
 }
 
@@ -128,13 +148,25 @@ func checkScans(
 		}
 		require.True(t, slices.Equal(expected, actual), "%+v at size %d", filter.Filter, size)
 	}
+	require.NoError(t, scanned.spill.getError())
+	var usage memoryUsage
+	for _, counted := range scanned.chunks {
+		usage.add(counted, 1)
+	}
+	require.Equal(t, usage, scanned.usage)
+	require.LessOrEqual(t, usage.rowBytes,
+		max(scanned.memoryBytes-scanned.estimateFixedBytes(), scanned.memoryBytes/minRowShareDivisor))
 	return isUnresolved
 }
 
 func TestScansAgreeWithAFilterOfAllRowsAtEarlierSizes(t *testing.T) {
+	runWithMemoryLimits(t, testScans)
+}
+
+func testScans(t *testing.T, memoryBytes int64) {
 	for _, undoCapacity := range []uint32{fixtureSize, fixtureSize / 3} {
 		random := rand.New(rand.NewPCG(uint64(undoCapacity), 0))
-		fixture := newTableFixture(random, undoCapacity)
+		fixture := newTableFixture(t, random, undoCapacity, memoryBytes)
 		for _, size := range slices.Sorted(maps.Keys(fixture.snapshots)) {
 			isUnresolved := checkScans(t, random, fixture.table, size, fixture.snapshots[size])
 			require.Equal(t, fixtureSize-size > uint64(undoCapacity), len(isUnresolved) > 0, "size %d", size)
@@ -143,8 +175,12 @@ func TestScansAgreeWithAFilterOfAllRowsAtEarlierSizes(t *testing.T) {
 }
 
 func TestInvalidationOfAPrefixCoversOnlyItsRows(t *testing.T) {
+	runWithMemoryLimits(t, testInvalidation)
+}
+
+func testInvalidation(t *testing.T, memoryBytes int64) {
 	random := rand.New(rand.NewPCG(1, 0))
-	fixture := newTableFixture(random, fixtureSize)
+	fixture := newTableFixture(t, random, fixtureSize, memoryBytes)
 	fixture.invalidatePrefix("TSTU")
 	for _, size := range []uint64{fixtureSize / 2, fixtureSize} {
 		isUnresolved := checkScans(t, random, fixture.table, size, fixture.snapshots[size])
@@ -158,7 +194,7 @@ func TestInvalidationOfAPrefixCoversOnlyItsRows(t *testing.T) {
 }
 
 func TestDictionaryDropsTheMovesOfOverwrittenVersions(t *testing.T) {
-	rows := newTable()
+	rows := newTestBuild(t, 1<<30)
 	rows.undoCapacity = 10
 	for index := range uint64(1000) {
 		var values rowValues
@@ -169,13 +205,16 @@ func TestDictionaryDropsTheMovesOfOverwrittenVersions(t *testing.T) {
 }
 
 func TestCheckpointKeepsTheRowsAtItsSizeAndDetectsCorruption(t *testing.T) {
+	runWithMemoryLimits(t, testCheckpoint)
+}
+
+func testCheckpoint(t *testing.T, memoryBytes int64) {
 	const size = fixtureSize / 2
 	random, file := rand.New(rand.NewPCG(2, 0)), &bytes.Buffer{}
-	fixture := newTableFixture(random, fixtureSize)
+	fixture := newTableFixture(t, random, fixtureSize, memoryBytes)
 	fixture.prefixOwners = map[string]string{"TSTU": "carrier1"}
-	require.NoError(t, fixture.writeCheckpoint(t.Context(), file, size, ledger.Hash{7}))
-	hasRoot := func(_ *build, root ledger.Hash) bool { return root == ledger.Hash{7} }
-	loaded, err := readCheckpoint(bytes.NewReader(file.Bytes()), hasRoot)
+	require.NoError(t, fixture.writeCheckpoint(file, size, ledger.Hash{7}, t.Context().Err))
+	loaded, err := loadTestBuild(t, file.Bytes(), memoryBytes)
 	require.NoError(t, err)
 	require.Equal(t, fixture.prefixOwners, loaded.prefixOwners)
 	require.Empty(t, checkScans(t, random, loaded.table, size, fixture.snapshots[size]))
@@ -183,10 +222,67 @@ func TestCheckpointKeepsTheRowsAtItsSizeAndDetectsCorruption(t *testing.T) {
 
 	for range 10 {
 		data, offset := bytes.Clone(file.Bytes()), random.IntN(file.Len())
-		_, err := readCheckpoint(bytes.NewReader(data[:offset]), hasRoot)
+		_, err := loadTestBuild(t, data[:offset], memoryBytes)
 		require.Error(t, err, "truncated at %d", offset)
 		data[offset] ^= 0x10
-		_, err = readCheckpoint(bytes.NewReader(data), hasRoot)
+		_, err = loadTestBuild(t, data, memoryBytes)
 		require.Error(t, err, "corrupt at %d", offset)
 	}
+}
+
+func loadTestBuild(t *testing.T, checkpoint []byte, memoryBytes int64) (*build, error) {
+	loaded, hasRoot := newTestBuild(t, memoryBytes), func(root ledger.Hash) bool { return root == ledger.Hash{7} }
+	return loaded, loaded.readCheckpoint(bytes.NewReader(checkpoint), hasRoot, t.Context().Err)
+}
+
+// The moves between two blocks split chunks, overwrite the undo log and reuse the IDs of moves that are defined already.
+func TestCheckpointDuringMovesHasNoFalseRow(t *testing.T) {
+	random, file := rand.New(rand.NewPCG(3, 0)), &bytes.Buffer{}
+	fixture := newTableFixture(t, random, 1500, smallMemoryBytes)
+	numbers, index := slices.Sorted(maps.Keys(fixture.snapshots[fixtureSize])), uint64(fixtureSize)
+	require.NoError(t, fixture.writeCheckpoint(file, fixtureSize, ledger.Hash{7}, func() error {
+		for end := index + 600; index < end; index++ {
+			number, values := drawItem(random, numbers...), drawValues(random, index)
+			if number[0] != 'Z' && index%4 == 0 {
+				number += "X"
+			}
+			fixture.addVersion(fixture.findRow(encodeKey(number)), index, &values, true)
+		}
+		return nil
+	}))
+	loaded, err := loadTestBuild(t, file.Bytes(), smallMemoryBytes)
+	require.NoError(t, err)
+	isUnresolved := checkScans(t, random, loaded.table, fixtureSize, fixture.snapshots[fixtureSize])
+	require.NotEmpty(t, isUnresolved)
+	require.Less(t, len(isUnresolved), len(numbers)/2)
+}
+
+func TestDamagedOrClosedSpillFileFailsTheTableAndItsCheckpoint(t *testing.T) {
+	for message, fail := range map[string]func(*build){
+		"wrong checksum": func(failed *build) {
+			_, err := failed.spill.file.WriteAt(bytes.Repeat([]byte{1}, failed.spill.slotCount*slotBytes), 0)
+			require.NoError(t, err)
+		},
+		"already closed":  func(failed *build) { require.NoError(t, failed.spill.file.Close()) },
+		errClosed.Error(): (*build).close,
+	} {
+		random := rand.New(rand.NewPCG(4, 0))
+		fixture := newTableFixture(t, random, fixtureSize, smallMemoryBytes)
+		fail(fixture.build)
+		for index := range uint64(3000) {
+			values := drawValues(random, index)
+			fixture.addVersion(fixture.findRow(encodeKey(fmt.Sprint("TSTU", index))), fixtureSize+index, &values, true)
+		}
+		fixture.invalidatePrefix("B")
+		fixture.scanRows(make([]candidate, 0, fixtureSize), newMatcher(&Filter{}), fixtureSize, "")
+		require.ErrorContains(t, fixture.spill.getError(), message)
+		require.ErrorContains(t, fixture.writeCheckpoint(io.Discard, fixtureSize, ledger.Hash{}, t.Context().Err), message)
+	}
+}
+
+func TestSpillFileHasNoName(t *testing.T) {
+	fixture := newTableFixture(t, rand.New(rand.NewPCG(5, 0)), fixtureSize, smallMemoryBytes)
+	files, err := os.ReadDir(fixture.spill.directory)
+	require.NoError(t, err)
+	require.Empty(t, files)
 }

@@ -26,7 +26,7 @@ const listTimeSeparator = "@"
 func (a *ledgerAPI) newContainerIndex() *containerindex.Index {
 	return containerindex.New(containerindex.Options{
 		Directory: a.options.ContainerIndexDirectory, MemoryBytes: a.options.ContainerIndexBytes,
-		NewSource: a.newExpirySource, Logger: a.options.Logger,
+		NewSource: a.newExpirySource, Logger: a.options.Logger, Budget: a.options.Budget, IsDiskFull: a.options.IsDiskFull,
 		RunQuery: func(ctx context.Context, read func(*replica.Query) error) error {
 			return a.service.Query(ctx, service.Consistency{}, read)
 		},

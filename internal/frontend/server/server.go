@@ -75,13 +75,15 @@ type Options struct {
 	// ContainerIndexDirectory and ContainerIndexBytes are the Directory and MemoryBytes of containerindex.Options.
 	ContainerIndexDirectory string
 	ContainerIndexBytes     int64
+	// IsDiskFull is that of containerindex.Options.
+	IsDiskFull func() bool
 	// ReservePointRequest is snapshot.Committer.ReservePointRequest.
 	ReservePointRequest func(interval time.Duration) bool
 	// ListSigningKeys returns the signing keys that the node may use. It may be nil.
 	ListSigningKeys func() []ed25519.PublicKey
 	// TLSConfig supplies the node's certificate, and VerifyConnection for client certificates.
 	TLSConfig *tls.Config
-	// Budget, unless nil, paces the TLS handshakes.
+	// Budget, unless nil, paces the TLS handshakes and the container index.
 	Budget *background.Budget
 	// GetLeader returns the name of the company's leader, or "". It is called for each response frame,
 	// so it must be cheap.

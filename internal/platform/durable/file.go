@@ -119,7 +119,7 @@ type writebackWriter struct {
 func (w *writebackWriter) Write(data []byte) (int, error) {
 	// Unlike Write, WriteAt may not modify data.
 	count, err := w.file.WriteAt(data, w.offset)
-	startWriteback(w.file, w.offset, int64(count))
+	StartWriteback(w.file, w.offset, int64(count))
 	w.offset += int64(count)
 	return count, err
 }

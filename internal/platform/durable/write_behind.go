@@ -42,7 +42,7 @@ func (w *WriteBehind) HandleWrite(length int64, now time.Time) {
 	}
 	// The last, partial page is left out: a write to a page under writeback may block.
 	start, end := w.writebackEnd, length&^(pageBytes-1)
-	startWriteback(w.file, start, end-start)
+	StartWriteback(w.file, start, end-start)
 	w.writebackEnd = end
 	if offset, byteCount := w.selectEviction(start, end, now); byteCount > 0 {
 		evictPages(w.file, offset, byteCount)

@@ -5,9 +5,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startWriteback asks the kernel to start writing a range of file, without
+// StartWriteback asks the kernel to start writing a range of file, without
 // waiting. It is only a hint: a failed write is reported by the next sync.
-func startWriteback(file vfs.File, offset, length int64) {
+func StartWriteback(file vfs.File, offset, length int64) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.SyncFileRange(int(descriptor), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	}
