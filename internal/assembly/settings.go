@@ -85,7 +85,8 @@ func (s *Settings) GetStorageOptions() storage.Options {
 		Secret: s.Secret, Identity: identity.New(s.Genesis.ComputeID(), s.Config.Company, s.Secret),
 		State: state.Options{
 			CacheBytes: int64(s.Config.CacheSize), IndexBytes: int64(s.Config.Storage.IndexMemory),
-			ReserveBytes: int64(s.Config.Storage.GetDiskReserve()), Budget: s.Budget,
+			ResidentBytes: int64(s.Config.Storage.ContainerTableMemory),
+			ReserveBytes:  int64(s.Config.Storage.GetDiskReserve()), Budget: s.Budget,
 			OnRepair: func(cause error) { s.Logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
 		},
 		SegmentBytes: int64(s.Config.Storage.SegmentSize),

@@ -42,7 +42,9 @@ type Storage struct {
 	// of disk for each write until then. It is off because that first request waits for the whole chain to be read. Set
 	// it if no client reads histories (journal/bookings.md).
 	IndexHistoryOnDemand bool `toml:"index_history_on_demand,omitempty"`
-	// ContainerIndexMemory is the size above which the node keeps no index for lists of containers.
+	// ContainerTableMemory limits the containers' rows that are always in memory. The others are read from the disk.
+	ContainerTableMemory ByteSize `toml:"container_table_memory,omitempty"`
+	// ContainerIndexMemory limits the memory of the index for lists of containers. Further rows are read from the disk.
 	ContainerIndexMemory ByteSize `toml:"container_index_memory,omitempty"`
 	// DiskReserve is the free space below which the node refuses new writes.
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
@@ -80,6 +82,9 @@ func (s Storage) validate(checkField func(name string, err error)) {
 	}
 	if s.IndexMemory < 0 {
 		checkField("storage.index_memory", fmt.Errorf("is %d, expected a positive size", s.IndexMemory))
+	}
+	if s.ContainerTableMemory < 0 {
+		checkField("storage.container_table_memory", fmt.Errorf("is %d, expected a positive size", s.ContainerTableMemory))
 	}
 	if s.ContainerIndexMemory < 0 {
 		checkField("storage.container_index_memory", fmt.Errorf("is %d, expected a positive size", s.ContainerIndexMemory))

@@ -34,7 +34,9 @@ func (l *testLane) writeContainer(number int, random *rand.Rand) {
 	binary.LittleEndian.PutUint32(row[:], uint32(number))
 	row[custody.TableKeyBytes-1] = 0xff
 	binary.LittleEndian.PutUint64(row[len(row)-8:], random.Uint64())
-	l.storage.GetLane(storage.SharedChain).State.GetResidentTable().Put(row[:])
+	if err := l.storage.GetLane(storage.SharedChain).State.GetResidentTable().Put(row[:]); err != nil {
+		l.t.Fatal(err)
+	}
 }
 
 // writeRows writes or deletes rowCount shared rows among keyCount, with values of up to maxValueBytes.

@@ -55,7 +55,9 @@ func (l *Lane) loadTable(snapshot *SnapshotReader) error {
 	page, err := snapshot.readItem(nil)
 	for ; err == nil && len(page) > 0; page, err = snapshot.readItem(page) {
 		for row := range slices.Chunk(page, custody.TableRowBytes) {
-			l.writer.State.GetResidentTable().Put(row)
+			if err := l.writer.State.GetResidentTable().Put(row); err != nil {
+				return err
+			}
 		}
 	}
 	return err

@@ -24,11 +24,13 @@ func computeInitialChecksum(file fileInfo) uint32 {
 	return crc32.Checksum([]byte(file.getName()), checksumTable)
 }
 
-// writeRows writes a file with the rows that have a bit in their page's mask.
-func (s *Snapshot) writeRows(writer io.Writer, file fileInfo, getMask func(pageIndex int) uint64) (err error) {
-	checksum := computeInitialChecksum(file)
-	block := make([]byte, blockHeaderBytes)
-	for pageIndex := 0; ; block = block[:blockHeaderBytes] {
+// writeRows writes a file with the rows that have a bit in their page's mask. It returns the paged pages that are whole.
+func (s *Snapshot) writeRows(
+	writer io.Writer, file fileInfo, getMask func(pageIndex int) uint64,
+) (wholePages []writtenPage, err error) {
+	checksum, firstPagedPage := computeInitialChecksum(file), s.table.maxResidentChunkCount*chunkPageCount
+	block, offset := make([]byte, blockHeaderBytes), int64(0)
+	for pageIndex := 0; ; block, offset = block[:blockHeaderBytes], offset+int64(len(block)) {
 		for ; pageIndex < s.GetPageCount() && len(block) < targetBlockBytes; pageIndex++ {
 			mask := getMask(pageIndex)
 			if mask == 0 {
@@ -36,8 +38,13 @@ func (s *Snapshot) writeRows(writer io.Writer, file fileInfo, getMask func(pageI
 			}
 			block = binary.LittleEndian.AppendUint32(block, uint32(pageIndex))
 			block = binary.LittleEndian.AppendUint64(block, mask)
+			start := len(block)
 			if block, err = s.readRows(block, pageIndex, mask); err != nil {
-				return err
+				return nil, err
+			}
+			if pageIndex >= firstPagedPage && mask == getPageMask(s.rowCount, pageIndex) {
+				location := s.table.newPageLocation(nil, offset+int64(start), block[start:])
+				wholePages = append(wholePages, writtenPage{pageIndex, location})
 			}
 		}
 		groups := block[blockHeaderBytes:]
@@ -45,7 +52,7 @@ func (s *Snapshot) writeRows(writer io.Writer, file fileInfo, getMask func(pageI
 		binary.LittleEndian.PutUint32(block, uint32(len(groups)))
 		binary.LittleEndian.PutUint32(block[4:], checksum)
 		if _, err := writer.Write(block); err != nil || len(groups) == 0 {
-			return err
+			return wholePages, err
 		}
 	}
 }

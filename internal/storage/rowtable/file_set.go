@@ -59,6 +59,8 @@ type rowGroup struct {
 	pageIndex int
 	mask      uint64
 	rows      []byte
+	// offset is that of rows in their file.
+	offset int64
 }
 
 func (g rowGroup) copyTo(page []byte, rowBytes int) {
@@ -67,7 +69,8 @@ func (g rowGroup) copyTo(page []byte, rowBytes int) {
 	}
 }
 
-// OpenFileSet opens the files of a flush, whose FileNames are names. It reads none of them.
+// OpenFileSet opens the files of a flush, whose FileNames are names. It reads none of them, and closes them only
+// after a failure.
 func OpenFileSet(layout Layout, names []string, openFile OpenFileFunc) (*FileSet, error) {
 	set := &FileSet{layout: layout}
 	for _, name := range names {
@@ -77,20 +80,15 @@ func OpenFileSet(layout Layout, names []string, openFile OpenFileFunc) (*FileSet
 			file, err = openFile(name)
 		}
 		if err != nil {
-			set.Close()
+			for _, opened := range set.files {
+				opened.Close()
+			}
 			return nil, fmt.Errorf("row file %s: %w", name, err)
 		}
 		set.files = append(set.files, &indexedFile{fileInfo: info, File: file, rowBytes: layout.RowBytes})
 		set.rowCount = max(set.rowCount, int(info.rowCount))
 	}
 	return set, nil
-}
-
-// Close closes the files.
-func (s *FileSet) Close() {
-	for _, file := range s.files {
-		file.Close()
-	}
 }
 
 // GetPageCount returns the number of pages, of which the last may be incomplete.
@@ -102,7 +100,7 @@ func (s *FileSet) ReadPages(buffer []byte, start, end int) ([]byte, error) {
 	byteCount := (min(end*PageRowCount, s.rowCount) - start*PageRowCount) * rowBytes
 	buffer = slices.Grow(buffer[:0], byteCount)[:byteCount]
 	return buffer, s.readWithRepair(func() error {
-		return s.visitGroups(start, end, func(next rowGroup) {
+		return s.visitGroups(new([]byte), start, end, func(_ *indexedFile, next rowGroup) {
 			next.copyTo(buffer[(next.pageIndex-start)*PageRowCount*rowBytes:], rowBytes)
 		})
 	})
@@ -125,14 +123,13 @@ func (s *FileSet) readWithRepair(read func() error) error {
 	return read()
 }
 
-// visitGroups calls visit with the verified groups of the pages [start, end), file by file.
-func (s *FileSet) visitGroups(start, end int, visit func(rowGroup)) error {
-	var buffer []byte
+// visitGroups calls visit with the verified groups of the pages [start, end), file by file. It reuses buffer.
+func (s *FileSet) visitGroups(buffer *[]byte, start, end int, visit func(*indexedFile, rowGroup)) error {
 	for _, file := range s.files {
 		extents, err := file.selectExtents(start, end)
 		for index := 0; index < len(extents) && err == nil; index++ {
-			buffer = slices.Grow(buffer[:0], int(extents[index].length))[:extents[index].length]
-			err = file.visitExtent(buffer, extents[index], start, end, visit)
+			*buffer = slices.Grow((*buffer)[:0], int(extents[index].length))[:extents[index].length]
+			err = file.visitExtent(*buffer, extents[index], start, end, visit)
 		}
 		if err != nil {
 			return fmt.Errorf("row file %s: %w", file.getName(), err)
@@ -187,7 +184,9 @@ func (f *indexedFile) listBlocks() (blocks []extent, err error) {
 }
 
 // visitExtent reads source into groups, which has its length, and calls visit with those of the pages [start, end).
-func (f *indexedFile) visitExtent(groups []byte, source extent, start, end int, visit func(rowGroup)) error {
+func (f *indexedFile) visitExtent(
+	groups []byte, source extent, start, end int, visit func(*indexedFile, rowGroup),
+) error {
 	if err := f.ReadAt(groups, source.offset); err != nil {
 		return err
 	}
@@ -200,8 +199,9 @@ func (f *indexedFile) visitExtent(groups []byte, source extent, start, end int, 
 		if length == 0 {
 			return fmt.Errorf("the groups at offset %d do not fit %d rows of %d bytes", source.offset, f.rowCount, f.rowBytes)
 		}
+		next.offset = source.offset + int64(len(groups)-len(rest)+groupHeaderBytes)
 		if rest = rest[length:]; next.pageIndex >= start && next.pageIndex < end {
-			visit(next)
+			visit(f, next)
 		} else {
 			hasOtherPages = true
 		}

@@ -1,6 +1,7 @@
 package rowtable
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -142,36 +143,37 @@ func (s *Snapshot) Get(buffer, key []byte) (row []byte, rowIndex int, err error)
 	if !found || rowIndex >= s.rowCount {
 		return buffer, -1, nil
 	}
-	row = append(buffer, t.getRows(rowIndex, 1)...)
-	t.history.visitRecords(&t.pages[rowIndex/PageRowCount], s.position, func(pageOffset int, earlier []byte) {
-		if pageOffset == rowIndex%PageRowCount {
-			copy(row[len(buffer):], earlier)
-		}
-	})
-	return row, rowIndex, nil
+	row, err = s.readRowsLocked(buffer, rowIndex/PageRowCount, getRowBit(rowIndex))
+	return row, rowIndex, err
 }
 
 // ReadPage appends the rows of the page at pageIndex, which must be less than GetPageCount, to buffer.
 func (s *Snapshot) ReadPage(buffer []byte, pageIndex int) ([]byte, error) {
-	return s.readRows(buffer, pageIndex, s.getPageMask(pageIndex))
-}
-
-// getPageMask returns a bit for each row of the page.
-func (s *Snapshot) getPageMask(pageIndex int) uint64 {
-	return 1<<min(PageRowCount, s.rowCount-pageIndex*PageRowCount) - 1
+	return s.readRows(buffer, pageIndex, getPageMask(s.rowCount, pageIndex))
 }
 
 // readRows appends the page's rows that have a bit in mask to buffer.
 func (s *Snapshot) readRows(buffer []byte, pageIndex int, mask uint64) ([]byte, error) {
-	t := s.table
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
 	if s.isReleased {
 		return buffer, ErrClosed
 	}
-	start := len(buffer)
-	for rows := range selectRows(t.getRows(pageIndex*PageRowCount, PageRowCount), mask, t.layout.RowBytes) {
-		buffer = append(buffer, rows...)
+	return s.readRowsLocked(buffer, pageIndex, mask)
+}
+
+func (s *Snapshot) readRowsLocked(buffer []byte, pageIndex int, mask uint64) ([]byte, error) {
+	t, start := s.table, len(buffer)
+	if source := t.getPagedPage(pageIndex); source == nil {
+		buffer = appendSelectedRows(buffer, t.getRows(pageIndex*PageRowCount, PageRowCount), mask, t.layout.RowBytes)
+	} else {
+		page := t.acquirePageBuffer()
+		defer t.pageBuffers.Put(page)
+		if err := t.readPageLocked(source, mask, *page); err != nil || s.isReleased {
+			return buffer, cmp.Or(err, ErrClosed)
+		}
+		source.copyCachedRows(*page, t.layout.RowBytes)
+		buffer = appendSelectedRows(buffer, *page, mask, t.layout.RowBytes)
 	}
 	t.history.visitRecords(&t.pages[pageIndex], s.position, func(pageOffset int, earlier []byte) {
 		if bit := getRowBit(pageOffset); mask&bit != 0 {
@@ -179,6 +181,13 @@ func (s *Snapshot) readRows(buffer []byte, pageIndex int, mask uint64) ([]byte, 
 		}
 	})
 	return buffer, nil
+}
+
+func appendSelectedRows(buffer, page []byte, mask uint64, rowBytes int) []byte {
+	for rows := range selectRows(page, mask, rowBytes) {
+		buffer = append(buffer, rows...)
+	}
+	return buffer
 }
 
 // selectRows yields each run of the rows of page that have a bit in mask.

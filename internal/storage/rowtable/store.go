@@ -3,10 +3,7 @@ package rowtable
 import (
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
@@ -15,9 +12,10 @@ import (
 // A file is obsolete once later files have swept every page, so no flush has to rewrite a large table.
 const (
 	// The sweep passes the table once for each targetObsoleteBytes of overwritten rows, which is what a restart reads
-	// besides the table. The two factors bound that amount in units of the table's size.
+	// besides the table, and twice what the paged rows keep in memory. The two factors bound that amount in units of
+	// the table's size.
 	targetObsoleteBytes = 512 << 20
-	minObsoleteFactor   = 0.5
+	minObsoleteFactor   = 0.25
 	maxObsoleteFactor   = 4
 	maxFlushesPerCycle  = 256
 	minSweptPageCount   = 256
@@ -38,6 +36,8 @@ type Store struct {
 	files []fileInfo
 	// flushedMasks has a bit for each changed row of the last of files, unless that was loaded.
 	flushedMasks []uint64
+	// pageFiles are the open ones of files.
+	pageFiles []*pageFile
 }
 
 type fileInfo struct {
@@ -64,41 +64,24 @@ func (f fileInfo) isObsoleteAfter(later fileInfo) bool {
 	return later.cycle > f.cycle+1 || later.cycle == f.cycle+1 && later.page >= f.page
 }
 
-// OpenStore loads the table of the flush whose FileNames are names.
-func OpenStore(layout Layout, names []string, openFile OpenFileFunc) (*Store, error) {
-	files, err := OpenFileSet(layout, names, openFile)
-	if err != nil {
-		return nil, err
-	}
-	defer files.Close()
-	store := &Store{Table: New(layout)}
-	store.growRows(files.rowCount)
-	if err := files.readWithRepair(func() error { return store.loadRows(files) }); err != nil {
-		store.Close()
-		return nil, err
-	}
-	for _, file := range files.files {
-		store.files = append(store.files, file.fileInfo)
-	}
-	store.buildIndex()
-	return store, nil
+// Close releases the memory and the files, and closes the snapshots.
+func (s *Store) Close() {
+	s.close()
+	s.releaseFiles(nil)
 }
 
-// loadRows copies the rows of files into the table, without indexing them. Each worker fills its own range of pages.
-func (t *Table) loadRows(files *FileSet) error {
-	var group errgroup.Group
-	workerCount, pageCount := t.getLoadWorkerCount(), len(t.pages)
-	for worker := range workerCount {
-		group.Go(func() error {
-			return files.visitGroups(pageCount*worker/workerCount, pageCount*(worker+1)/workerCount, func(next rowGroup) {
-				next.copyTo(t.getRows(next.pageIndex*PageRowCount, PageRowCount), t.layout.RowBytes)
-			})
-		})
-	}
-	return group.Wait()
+// releaseFiles releases the pageFiles other than keptNames.
+func (s *Store) releaseFiles(keptNames []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pageFiles = slices.DeleteFunc(s.pageFiles, func(file *pageFile) bool {
+		isObsolete := !slices.Contains(keptNames, file.name)
+		if isObsolete {
+			file.release()
+		}
+		return isObsolete
+	})
 }
-
-func (t *Table) getLoadWorkerCount() int { return max(1, min(runtime.GOMAXPROCS(0), 8, len(t.chunks))) }
 
 // Flush holds the rows written before BeginFlush.
 type Flush struct {
@@ -110,9 +93,10 @@ type Flush struct {
 	snapshot             *Snapshot
 	changedMasks         []uint64
 	sweepStart, sweepEnd int
+	wholePages           []writtenPage
 }
 
-// BeginFlush captures the table without I/O. Each flush's new file must be durable before the next flush begins.
+// BeginFlush captures the table without I/O. Each flush must be confirmed before the next begins.
 func (s *Store) BeginFlush() *Flush {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -160,14 +144,37 @@ func computeSweptRowCount(overwrittenCount int, tableBytes int64) int {
 func (f *Flush) HasNewFile() bool { return f.snapshot != nil }
 
 // WriteFile writes the content of the new file, once. It may run on another goroutine while writes continue.
-func (f *Flush) WriteFile(writer io.Writer) error {
+func (f *Flush) WriteFile(writer io.Writer) (err error) {
 	defer f.snapshot.Release()
-	return f.snapshot.writeRows(writer, f.file, func(pageIndex int) uint64 {
+	f.wholePages, err = f.snapshot.writeRows(writer, f.file, func(pageIndex int) uint64 {
 		if pageIndex >= f.sweepStart && pageIndex < f.sweepEnd {
-			return f.snapshot.getPageMask(pageIndex)
+			return getPageMask(f.snapshot.rowCount, pageIndex)
 		}
 		return f.changedMasks[pageIndex]
 	})
+	return err
+}
+
+// ConfirmFlush is called once the new file of flush is durable. It frees the memory of the paged rows that can be read
+// from there, and closes the obsolete files.
+func (s *Store) ConfirmFlush(flush *Flush, openFile OpenFileFunc) error {
+	if len(flush.wholePages) > 0 {
+		opened, err := openFile(flush.file.getName())
+		if err != nil {
+			return err
+		}
+		file, page := &pageFile{File: opened, name: flush.file.getName(), referenceCount: 1}, s.acquirePageBuffer()
+		defer s.pageBuffers.Put(page)
+		for _, written := range flush.wholePages {
+			written.location.file = file
+			s.relocatePage(written, *page)
+		}
+		s.mutex.Lock()
+		s.pageFiles = append(s.pageFiles, file)
+		s.mutex.Unlock()
+	}
+	s.releaseFiles(flush.FileNames)
+	return nil
 }
 
 // Delta is a file that turns the table of a committed flush into that of a later snapshot.
@@ -199,5 +206,6 @@ func (d *Delta) GetFileName() string { return d.file.getName() }
 
 // WriteFile writes the content of the file. The snapshot must be open.
 func (d *Delta) WriteFile(writer io.Writer) error {
-	return d.snapshot.writeRows(writer, d.file, func(pageIndex int) uint64 { return d.masks[pageIndex] })
+	_, err := d.snapshot.writeRows(writer, d.file, func(pageIndex int) uint64 { return d.masks[pageIndex] })
+	return err
 }

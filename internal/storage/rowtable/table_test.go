@@ -3,13 +3,14 @@ package rowtable_test
 import (
 	"bytes"
 	"encoding/binary"
-	"flag"
+	"errors"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
@@ -21,12 +22,12 @@ import (
 const (
 	rowBytes = 48
 	keyBytes = 5
+	// The residentBytes of a table without paged rows, and of one with a single resident chunk.
+	unlimitedBytes = 1 << 40
+	chunkBytes     = rowBytes << 17
 )
 
-var (
-	layout            = rowtable.Layout{RowBytes: rowBytes, KeyBytes: keyBytes}
-	benchmarkRowCount = flag.Int("rows", 5_000_000, "row count of BenchmarkStore")
-)
+var layout = rowtable.Layout{RowBytes: rowBytes, KeyBytes: keyBytes}
 
 func encodeRow(rowIndex int, value uint64) (row [rowBytes]byte) {
 	binary.LittleEndian.PutUint64(row[:], uint64(rowIndex)*7919)
@@ -34,17 +35,24 @@ func encodeRow(rowIndex int, value uint64) (row [rowBytes]byte) {
 	return row
 }
 
+// putRow can be called from any goroutine.
+func putRow(table *rowtable.Table, row []byte) {
+	if err := table.Put(row); err != nil {
+		panic(err)
+	}
+}
+
 // writeRows appends and overwrites rows both in table and in model, which holds all rows in order.
 func writeRows(table *rowtable.Table, model []byte, random *rand.Rand, appendCount, overwriteCount int) []byte {
 	for range appendCount {
 		row := encodeRow(len(model)/rowBytes, random.Uint64())
-		table.Put(row[:])
+		putRow(table, row[:])
 		model = append(model, row[:]...)
 	}
 	for range overwriteCount {
 		rowIndex := random.IntN(len(model) / rowBytes)
 		row := encodeRow(rowIndex, random.Uint64())
-		table.Put(row[:])
+		putRow(table, row[:])
 		copy(model[rowIndex*rowBytes:], row[:])
 	}
 	return model
@@ -74,8 +82,9 @@ func checkSnapshot(t *testing.T, snapshot *rowtable.Snapshot, expected []byte) {
 }
 
 func TestSnapshotsReleasedInAnyOrderKeepTheirRows(t *testing.T) {
-	table, random := rowtable.New(layout), rand.New(rand.NewPCG(1, 1))
-	defer table.Close()
+	store := checkStore(t, nil, unlimitedBytes, nil, nil)
+	table, random := store.Table, rand.New(rand.NewPCG(1, 1))
+	defer store.Close()
 	var snapshots [4]*rowtable.Snapshot
 	var expected [4][]byte
 	var model []byte
@@ -89,17 +98,18 @@ func TestSnapshotsReleasedInAnyOrderKeepTheirRows(t *testing.T) {
 		snapshots[slot], expected[slot] = table.TakeSnapshot(), slices.Clone(model)
 	}
 	for expectedRow := range slices.Chunk(model, rowBytes) {
-		row, _ := table.Get(nil, expectedRow[:keyBytes])
+		row, _, _ := table.Peek(expectedRow[:keyBytes])
 		require.Equal(t, expectedRow, row)
 	}
-	table.Close()
+	store.Close()
 	_, err := snapshots[0].ReadPage(nil, 0)
 	require.ErrorIs(t, err, rowtable.ErrClosed)
 }
 
 func TestTreeBuiltDuringWritesProvesEveryPageOfItsSnapshot(t *testing.T) {
-	table, random := rowtable.New(layout), rand.New(rand.NewPCG(2, 2))
-	defer table.Close()
+	store := checkStore(t, nil, unlimitedBytes, nil, nil)
+	table, random := store.Table, rand.New(rand.NewPCG(2, 2))
+	defer store.Close()
 	var tree *rowtable.Tree
 	model := writeRows(table, nil, random, 1, 0)
 	for _, appendCount := range []int{63, 1, 0, 4031, 1, 200, 0, 9000, 0, 20_000, 0, 0} {
@@ -129,10 +139,15 @@ func (m memoryFiles) openFile(name string) (rowtable.File, error) {
 type memoryFile struct {
 	content []byte
 	// intact, unless nil, is the content after a repair.
-	intact []byte
+	intact   []byte
+	isClosed atomic.Bool
 }
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) error {
+	runtime.Gosched() // A flush can then move the page during its read.
+	if f.isClosed.Load() {
+		return errors.New("the file is closed")
+	}
 	return damage.ReadAt(bytes.NewReader(f.content), buffer, offset)
 }
 
@@ -143,19 +158,20 @@ func (f *memoryFile) Repair(error) error {
 	return nil
 }
 
-func (f *memoryFile) Close() {}
+func (f *memoryFile) Close() { f.isClosed.Store(true) }
 
 // commit writes the new file of flush, and deletes the obsolete ones.
-func (m memoryFiles) commit(t testing.TB, flush *rowtable.Flush) {
+func (m memoryFiles) commit(t testing.TB, store *rowtable.Store, flush *rowtable.Flush) {
 	var content bytes.Buffer
 	require.NoError(t, flush.WriteFile(&content))
 	m[flush.FileNames[len(flush.FileNames)-1]] = content.Bytes()
 	maps.DeleteFunc(m, func(name string, _ []byte) bool { return !slices.Contains(flush.FileNames, name) })
+	require.NoError(t, store.ConfirmFlush(flush, m.openFile))
 }
 
-func checkStore(t *testing.T, files memoryFiles, names []string, expected []byte) *rowtable.Store {
+func checkStore(t *testing.T, files memoryFiles, residentBytes int64, names []string, expected []byte) *rowtable.Store {
 	t.Helper()
-	store, err := rowtable.OpenStore(layout, names, files.openFile)
+	store, err := rowtable.OpenStore(layout, residentBytes, names, files.openFile)
 	require.NoError(t, err)
 	snapshot := store.TakeSnapshot()
 	defer snapshot.Release()
@@ -165,18 +181,18 @@ func checkStore(t *testing.T, files memoryFiles, names []string, expected []byte
 
 func TestEachFlushRestoresTheTableFromFewFiles(t *testing.T) {
 	files, random := memoryFiles{}, rand.New(rand.NewPCG(3, 3))
-	store := checkStore(t, files, nil, nil)
+	store := checkStore(t, files, 0, nil, nil)
 	model := writeRows(store.Table, nil, random, 70_000, 0)
 	for round := range 20 {
 		model = writeRows(store.Table, model, random, 0, 1)
 		flush, expected := store.BeginFlush(), slices.Clone(model)
 		model = writeRows(store.Table, model, random, random.IntN(500), random.IntN(12_000))
-		files.commit(t, flush)
+		files.commit(t, store, flush)
 		require.LessOrEqual(t, len(files), 6)
-		checkStore(t, files, flush.FileNames, expected).Close()
+		checkStore(t, files, unlimitedBytes, flush.FileNames, expected).Close()
 		if round%7 == 6 {
 			store.Close()
-			store, model = checkStore(t, files, flush.FileNames, expected), expected
+			store, model = checkStore(t, files, unlimitedBytes, flush.FileNames, expected), expected
 			require.False(t, store.BeginFlush().HasNewFile())
 		}
 	}
@@ -185,18 +201,18 @@ func TestEachFlushRestoresTheTableFromFewFiles(t *testing.T) {
 
 func TestEveryDamagedByteAndTruncationIsReported(t *testing.T) {
 	files := memoryFiles{}
-	store := checkStore(t, files, nil, nil)
+	store := checkStore(t, files, 0, nil, nil)
 	defer store.Close()
 	writeRows(store.Table, nil, rand.New(rand.NewPCG(4, 4)), 3, 0)
 	flush := store.BeginFlush()
-	files.commit(t, flush)
+	files.commit(t, store, flush)
 	intact := files[flush.FileNames[0]]
 	for offset := range intact {
 		flipped := slices.Clone(intact)
 		flipped[offset] ^= 0x10
 		for _, damaged := range [][]byte{flipped, intact[:offset]} {
 			files[flush.FileNames[0]] = damaged
-			_, err := rowtable.OpenStore(layout, flush.FileNames, files.openFile)
+			_, err := rowtable.OpenStore(layout, chunkBytes, flush.FileNames, files.openFile)
 			require.ErrorIs(t, err, rowtable.ErrDamaged, "offset %d", offset)
 		}
 	}
@@ -204,20 +220,20 @@ func TestEveryDamagedByteAndTruncationIsReported(t *testing.T) {
 
 func TestDamagedBlockHeaderIsRepairedAndLosesNoRow(t *testing.T) {
 	files := memoryFiles{}
-	store := checkStore(t, files, nil, nil)
+	store := checkStore(t, files, 0, nil, nil)
 	defer store.Close()
-	model := writeRows(store.Table, nil, rand.New(rand.NewPCG(5, 5)), 300_000, 0)
+	model := writeRows(store.Table, nil, rand.New(rand.NewPCG(5, 5)), 140_000, 0)
 	flush := store.BeginFlush()
-	files.commit(t, flush)
+	files.commit(t, store, flush)
 	intact := files[flush.FileNames[0]]
 	// The length, the checksum and the first page of the first, a middle and the last block with rows.
 	blockBytes := 8 + int(binary.LittleEndian.Uint32(intact))
-	for _, blockIndex := range []int{0, 27, len(intact) / blockBytes} {
+	for _, blockIndex := range []int{0, 12, len(intact) / blockBytes} {
 		for _, offset := range []int{0, 2, 4, 8, 9} {
 			damaged := slices.Clone(intact)
 			damaged[blockIndex*blockBytes+offset] ^= 0x08
-			loaded, err := rowtable.OpenStore(layout, flush.FileNames,
-				func(string) (rowtable.File, error) { return &memoryFile{damaged, intact}, nil })
+			loaded, err := rowtable.OpenStore(layout, chunkBytes, flush.FileNames,
+				func(string) (rowtable.File, error) { return &memoryFile{content: damaged, intact: intact}, nil })
 			require.NoError(t, err)
 			checkSnapshot(t, loaded.TakeSnapshot(), model)
 			loaded.Close()
@@ -227,7 +243,7 @@ func TestDamagedBlockHeaderIsRepairedAndLosesNoRow(t *testing.T) {
 
 func TestFilesWithADeltaGiveAnyPagesOfItsSnapshot(t *testing.T) {
 	files, random := memoryFiles{}, rand.New(rand.NewPCG(6, 6))
-	store := checkStore(t, files, nil, nil)
+	store := checkStore(t, files, 0, nil, nil)
 	defer store.Close()
 	model := writeRows(store.Table, nil, random, 70_000, 0)
 	var committedNames []string
@@ -258,67 +274,7 @@ func TestFilesWithADeltaGiveAnyPagesOfItsSnapshot(t *testing.T) {
 		model = writeRows(store.Table, model, random, random.IntN(500), random.IntN(12_000))
 		flush := store.BeginFlush()
 		checkDelta() // The flush has begun, and has not committed.
-		files.commit(t, flush)
+		files.commit(t, store, flush)
 		committedNames = flush.FileNames
-	}
-}
-
-// BenchmarkStore fills a table, overwrites uniformly chosen rows through a whole sweep cycle, and opens it again.
-func BenchmarkStore(b *testing.B) {
-	const roundCount = 30
-	rowCount := *benchmarkRowCount
-	updateCount := rowCount / 50
-	measureTime := func(total *time.Duration, run func()) {
-		start := time.Now()
-		run()
-		*total += time.Since(start)
-	}
-	for b.Loop() {
-		files := memoryFiles{}
-		store, err := rowtable.OpenStore(layout, nil, nil)
-		require.NoError(b, err)
-		var insertTime, updateTime, treeTime, flushTime, openTime time.Duration
-		measureTime(&insertTime, func() {
-			for rowIndex := range rowCount {
-				row := encodeRow(rowIndex, 0)
-				store.Put(row[:])
-			}
-		})
-		var tree *rowtable.Tree
-		var flush *rowtable.Flush
-		buildTree := func() {
-			snapshot := store.TakeSnapshot()
-			defer snapshot.Release()
-			tree, err = rowtable.BuildTree(snapshot, tree, tlog.RecordHash)
-			require.NoError(b, err)
-		}
-		flushStore := func() {
-			flush = store.BeginFlush()
-			files.commit(b, flush)
-		}
-		buildTree()
-		flushStore()
-		for range roundCount {
-			measureTime(&updateTime, func() {
-				buffer := make([]byte, 0, rowBytes)
-				for range updateCount {
-					key := encodeRow(rand.IntN(rowCount), 0)
-					row, _ := store.Get(buffer, key[:keyBytes])
-					row[rowBytes-1]++
-					store.Put(row)
-				}
-			})
-			measureTime(&treeTime, buildTree)
-			measureTime(&flushTime, flushStore)
-		}
-		store.Close()
-		measureTime(&openTime, func() { store, err = rowtable.OpenStore(layout, flush.FileNames, files.openFile) })
-		require.NoError(b, err)
-		store.Close()
-		b.ReportMetric(float64(insertTime)/float64(rowCount), "ns/insert")
-		b.ReportMetric(float64(updateTime)/float64(roundCount*updateCount), "ns/update")
-		b.ReportMetric(float64(treeTime)/float64(roundCount*updateCount), "tree-ns/update")
-		b.ReportMetric(float64(flushTime)/float64(roundCount*updateCount), "flush-ns/update")
-		b.ReportMetric(openTime.Seconds(), "open-s")
 	}
 }

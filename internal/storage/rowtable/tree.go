@@ -4,10 +4,15 @@ import (
 	"crypto/sha256"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/internal/platform/multisha"
 )
 
 // subtreePageCount is a power of two, so each subtree is a node of the RFC 6962 tree.
 const subtreePageCount = 64
+
+// nodePrefix starts the hashed bytes of an inner node in RFC 6962.
+const nodePrefix = 1
 
 // Tree is the RFC 6962 Merkle tree whose leaves are the pages of a snapshot. It is immutable, and shares unchanged
 // subtrees with the tree from which it was built.
@@ -29,6 +34,7 @@ func BuildTree(snapshot *Snapshot, previous *Tree, hashPage func(rows []byte) tl
 	tree := &Tree{table: snapshot.table, generation: snapshot.generation}
 	var roots []tlog.Hash
 	var rows []byte
+	var batch multisha.Batch
 	for firstPage := 0; firstPage < snapshot.GetPageCount(); firstPage += subtreePageCount {
 		subtreeIndex := len(roots)
 		pageCount := min(subtreePageCount, snapshot.GetPageCount()-firstPage)
@@ -55,7 +61,7 @@ func BuildTree(snapshot *Snapshot, previous *Tree, hashPage func(rows []byte) tl
 			leaves[offset] = hashPage(rows)
 		}
 		tree.subtrees = append(tree.subtrees, leaves)
-		roots = append(roots, computeSubtreeRoot(leaves))
+		roots = append(roots, computeSubtreeRoot(leaves, &batch))
 	}
 	tree.levels = computeLevels(roots)
 	return tree, nil
@@ -102,26 +108,28 @@ func appendSiblings(proof tlog.RecordProof, levels [][]tlog.Hash, index int) tlo
 }
 
 // appendParents appends the hash of each pair of children, and then an unpaired child. parents may be children[:0].
-func appendParents(parents, children []tlog.Hash) []tlog.Hash {
+func appendParents(parents, children []tlog.Hash, batch *multisha.Batch) []tlog.Hash {
 	for ; len(children) > 1; children = children[2:] {
-		parents = append(parents, tlog.NodeHash(children[0], children[1]))
+		node := batch.Add(1 + 2*sha256.Size)
+		node[0], *(*tlog.Hash)(node[1:]), *(*tlog.Hash)(node[1+sha256.Size:]) = nodePrefix, children[0], children[1]
 	}
-	return append(parents, children...)
+	return append(multisha.AppendDigests(parents, batch), children...)
 }
 
 func computeLevels(level []tlog.Hash) [][]tlog.Hash {
+	var batch multisha.Batch
 	levels := [][]tlog.Hash{level}
 	for len(level) > 1 {
-		level = appendParents(nil, level)
+		level = appendParents(nil, level, &batch)
 		levels = append(levels, level)
 	}
 	return levels
 }
 
-func computeSubtreeRoot(level []tlog.Hash) tlog.Hash {
+func computeSubtreeRoot(level []tlog.Hash, batch *multisha.Batch) tlog.Hash {
 	var scratch [subtreePageCount / 2]tlog.Hash
 	for len(level) > 1 {
-		level = appendParents(scratch[:0], level)
+		level = appendParents(scratch[:0], level, batch)
 	}
 	return level[0]
 }

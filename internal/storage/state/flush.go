@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
@@ -17,6 +18,7 @@ type Flush struct {
 	number       uint64
 	lastSequence uint64
 	batch        *lsm.Batch
+	resident     *rowtable.Flush
 }
 
 // BeginFlush captures the current state for Commit. It does no I/O and copies no row. It retains
@@ -25,8 +27,9 @@ type Flush struct {
 func (s *Store) BeginFlush(metadata []byte, attachments ...Attachment) *Flush {
 	s.cache.sealDirtyChunks()
 	s.flushCount++
-	return &Flush{store: s, number: s.flushCount, lastSequence: s.cache.lastSequence, batch: &lsm.Batch{
-		LaneIndex: s.laneIndex, Metadata: metadata, Attachments: append(s.beginResidentFlush(), attachments...),
+	resident, rowFiles := s.beginResidentFlush()
+	return &Flush{store: s, number: s.flushCount, lastSequence: s.cache.lastSequence, resident: resident, batch: &lsm.Batch{
+		LaneIndex: s.laneIndex, Metadata: metadata, Attachments: append(rowFiles, attachments...),
 		Rows: s.cache.snapshotUnflushedRows().iterateRows, Expiries: s.copyExpiries(),
 	}}
 }
@@ -76,7 +79,10 @@ func CommitFlushes(flushes ...*Flush) error {
 	for _, flush := range pending {
 		flush.store.committedFlushNumber = flush.number
 		flush.store.cache.flushedSequence.Store(flush.lastSequence)
-		flush.batch = nil
+		if err := flush.store.confirmResidentFlush(flush.resident); err != nil {
+			return err
+		}
+		flush.batch, flush.resident = nil, nil
 	}
 	return nil
 }

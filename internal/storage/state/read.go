@@ -31,6 +31,13 @@ func (s *Store) Get(key []byte) (value []byte, found bool) {
 	if isKnown {
 		return value, found
 	}
+	if rowKey := s.resident.findRowKey(key); rowKey != nil {
+		row, found, err := s.resident.ReadFlushed(nil, rowKey)
+		if err != nil {
+			_ = s.tree.SetError(err)
+		}
+		return row, found
+	}
 	stored, err := s.readRow(bytes.Clone(key))
 	if err != nil {
 		_ = s.tree.SetError(err)
@@ -47,8 +54,7 @@ func (s *Store) Get(key []byte) (value []byte, found bool) {
 // GetCached is Get without I/O. isKnown is false if the answer needs a read from the disk.
 func (s *Store) GetCached(key []byte) (value []byte, found, isKnown bool) {
 	if rowKey := s.resident.findRowKey(key); rowKey != nil {
-		value, found = s.resident.Peek(rowKey)
-		return value, found, true
+		return s.resident.Peek(rowKey)
 	}
 	if s.sparse.coversKey(key) && !s.sparse.mayContain(key) {
 		return nil, false, true
@@ -82,6 +88,10 @@ func (s *Store) RemoveCachedKeys(keys [][]byte) [][]byte {
 // not known key, that is the value at the time of that call or a later one. The next InstallRows may cache the row,
 // because one that every query reads, but no transaction, would otherwise stay on the disk.
 func (s *Store) ReadStored(key []byte) (value []byte, found bool, err error) {
+	if rowKey := s.resident.findRowKey(key); rowKey != nil {
+		value, found, err = s.resident.ReadFlushed(nil, rowKey)
+		return value, found, convertResidentError(err)
+	}
 	flushedSequence := s.cache.flushedSequence.Load()
 	stored, err := s.readRow(key)
 	value, found = getLiveValue(stored, s.getExpiry(key))

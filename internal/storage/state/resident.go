@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 )
 
-// residentRows holds the rows of one key prefix in memory, so that reading one never waits for the disk.
+// residentRows holds the rows of one key prefix, and has at least their keys in memory.
 type residentRows struct {
 	*rowtable.Store
 	prefix []byte
@@ -28,7 +29,7 @@ func (s *Store) KeepResident(prefix []byte, layout rowtable.Layout) error {
 	version := s.tree.AcquireVersion()
 	defer version.Release()
 	names := listResidentFiles(version.Manifest, s.laneIndex)
-	rows, err := rowtable.OpenStore(layout, names, newRowFileOpener(version, s.laneIndex))
+	rows, err := rowtable.OpenStore(layout, s.residentBytes, names, newRowFileOpener(version, s.laneIndex))
 	if err == nil {
 		s.resident = &residentRows{Store: rows, prefix: bytes.Clone(prefix), layout: layout}
 	}
@@ -67,13 +68,15 @@ func (s *Store) writeResidentRow(rowKey, row []byte) {
 			rowKey, len(row), s.resident.layout.RowBytes))
 		return
 	}
-	s.resident.Put(row)
+	if err := s.resident.Put(row); err != nil {
+		_ = s.tree.SetError(err)
+	}
 }
 
 // beginResidentFlush returns the attachments that hold the resident rows. A store that has not loaded them keeps
 // their files.
-func (s *Store) beginResidentFlush() (attachments []Attachment) {
-	flush := &rowtable.Flush{FileNames: listResidentFiles(s.tree.GetManifest(), s.laneIndex)}
+func (s *Store) beginResidentFlush() (flush *rowtable.Flush, attachments []Attachment) {
+	flush = &rowtable.Flush{FileNames: listResidentFiles(s.tree.GetManifest(), s.laneIndex)}
 	if s.resident != nil {
 		flush = s.resident.BeginFlush()
 	}
@@ -83,7 +86,28 @@ func (s *Store) beginResidentFlush() (attachments []Attachment) {
 	if flush.HasNewFile() {
 		attachments[len(attachments)-1].Write = flush.WriteFile
 	}
-	return attachments
+	return flush, attachments
+}
+
+// confirmResidentFlush follows the commit of flush.
+func (s *Store) confirmResidentFlush(flush *rowtable.Flush) error {
+	if s.resident == nil {
+		return nil
+	}
+	version := s.tree.AcquireVersion()
+	defer version.Release()
+	if err := s.resident.ConfirmFlush(flush, newRowFileOpener(version, s.laneIndex)); err != nil {
+		return s.tree.SetError(err)
+	}
+	return nil
+}
+
+// convertResidentError replaces rowtable.ErrClosed by ErrClosed.
+func convertResidentError(err error) error {
+	if errors.Is(err, rowtable.ErrClosed) {
+		return ErrClosed
+	}
+	return err
 }
 
 // GetResidentRows returns the view's snapshot of the table of KeepResident, or nil. Close releases it.
@@ -99,7 +123,7 @@ func (v *View) VisitResidentRows(visit func(key, value []byte)) (err error) {
 	var page []byte
 	for pageIndex := range v.residentSnapshot.GetPageCount() {
 		if page, err = v.residentSnapshot.ReadPage(page[:0], pageIndex); err != nil {
-			return ErrClosed
+			return convertResidentError(err)
 		}
 		for row := range slices.Chunk(page, layout.RowBytes) {
 			key = append(key[:len(v.resident.prefix)], row[:layout.KeyBytes]...)
@@ -112,7 +136,7 @@ func (v *View) VisitResidentRows(visit func(key, value []byte)) (err error) {
 func (v *View) getResidentRow(rowKey []byte) (value []byte, found bool, err error) {
 	value, rowIndex, err := v.residentSnapshot.Get(nil, rowKey)
 	if err != nil {
-		return nil, false, ErrClosed
+		return nil, false, convertResidentError(err)
 	}
 	return value, rowIndex >= 0, nil
 }

@@ -32,6 +32,9 @@ const (
 // DefaultCacheBytes is the default of Options.CacheBytes.
 const DefaultCacheBytes = 288 << 20
 
+// DefaultResidentBytes is the default of Options.ResidentBytes.
+const DefaultResidentBytes = 256 << 20
+
 // NeverExpires is the bucket of a row that ExpireRows does not remove.
 const NeverExpires = lsm.NeverExpires
 
@@ -47,6 +50,8 @@ type Options struct {
 	// CacheBytes limits the row caches of all lanes together. Memory is allocated on demand.
 	// Unflushed rows are never evicted, so the caller bounds them with GetDirtyBytes.
 	CacheBytes int64
+	// ResidentBytes limits the rows of KeepResident that are always in memory.
+	ResidentBytes int64
 	// The other fields are those of lsm.Options.
 	IndexBytes, TableBytes int64
 	ReserveBytes           int64
@@ -65,7 +70,8 @@ type Store struct {
 	laneIndex int
 	cache     *rowCache
 	// resident is nil unless KeepResident was called.
-	resident *residentRows
+	resident      *residentRows
+	residentBytes int64
 	// sparse is nil unless TrackSparseKeys has succeeded.
 	sparse   *sparseKeys
 	expected expectedReads
@@ -113,6 +119,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 	for laneIndex := range stores {
 		cache := newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes) / int64(laneCount))
 		store := &Store{tree: tree, lanes: stores, laneIndex: laneIndex, cache: cache}
+		store.residentBytes = cmp.Or(options.ResidentBytes, DefaultResidentBytes)
 		store.queriedRows = make(chan LoadedRows, maxQueriedRowCount)
 		for keyspace := range store.expiries {
 			store.expiries[keyspace].Store(uint64(tree.GetManifest().GetExpiry(byte(keyspace))))
@@ -144,7 +151,7 @@ func (s *Store) ReadAttachment(name string, read func(content io.Reader, size in
 	return version.ReadAttachment(s.laneIndex, name, read)
 }
 
-// Put sets key to value. It copies both and never reads the disk.
+// Put sets key to value. It copies both, and reads the disk only for a row of KeepResident that is not in memory.
 func (s *Store) Put(key, value []byte) {
 	s.writeRow(key, value, false)
 }

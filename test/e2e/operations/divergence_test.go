@@ -40,7 +40,7 @@ func corruptStoppedNode(t *testing.T, node *cluster.Node) {
 	require.NoError(t, err)
 	row := page[:len(page)/rows.GetRowCount()]
 	row[len(row)-1] ^= 1
-	table.Put(row)
+	require.NoError(t, table.Put(row))
 	require.NoError(t, lane.BeginFlush(lane.GetMetadata(), lane.State.KeepAttachments()...).Commit())
 	require.NoError(t, opened.Close())
 }
