@@ -205,7 +205,8 @@ func (m *maintainer) startBuild(
 	ctx context.Context, source *custodyquery.Source, shared replica.ChainReader, size uint64,
 ) (*build, error) {
 	keyDigest, containerCount := source.GetKeyDigest(), custody.CountContainers(source.Query.GetState(custody.Name))
-	if err := errors.Join(source.Query.Err(), m.checkByteCount(int64(containerCount)*minStatisticsBytesPerRow)); err != nil {
+	minByteCount := int64(containerCount) * minStatisticsBytesPerRow
+	if err := errors.Join(source.Query.Err(), m.checkByteCount(minByteCount)); err != nil {
 		return nil, err
 	}
 	var started *build

@@ -235,7 +235,7 @@ func loadTestBuild(t *testing.T, checkpoint []byte, memoryBytes int64) (*build, 
 	return loaded, loaded.readCheckpoint(bytes.NewReader(checkpoint), hasRoot, t.Context().Err)
 }
 
-// The moves between two blocks split chunks, overwrite the undo log and reuse the IDs of moves that are defined already.
+// The moves between two blocks split chunks, overwrite the undo log and reuse the IDs of defined moves.
 func TestCheckpointDuringMovesHasNoFalseRow(t *testing.T) {
 	random, file := rand.New(rand.NewPCG(3, 0)), &bytes.Buffer{}
 	fixture := newTableFixture(t, random, 1500, smallMemoryBytes)

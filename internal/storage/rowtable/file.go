@@ -24,7 +24,7 @@ func computeInitialChecksum(file fileInfo) uint32 {
 	return crc32.Checksum([]byte(file.getName()), checksumTable)
 }
 
-// writeRows writes a file with the rows that have a bit in their page's mask. It returns the paged pages that are whole.
+// writeRows writes a file with the rows that have a bit in their page's mask. It returns the whole paged pages.
 func (s *Snapshot) writeRows(
 	writer io.Writer, file fileInfo, getMask func(pageIndex int) uint64,
 ) (wholePages []writtenPage, err error) {

@@ -28,10 +28,11 @@ func (s *Store) BeginFlush(metadata []byte, attachments ...Attachment) *Flush {
 	s.cache.sealDirtyChunks()
 	s.flushCount++
 	resident, rowFiles := s.beginResidentFlush()
-	return &Flush{store: s, number: s.flushCount, lastSequence: s.cache.lastSequence, resident: resident, batch: &lsm.Batch{
+	batch := &lsm.Batch{
 		LaneIndex: s.laneIndex, Metadata: metadata, Attachments: append(rowFiles, attachments...),
 		Rows: s.cache.snapshotUnflushedRows().iterateRows, Expiries: s.copyExpiries(),
-	}}
+	}
+	return &Flush{store: s, number: s.flushCount, lastSequence: s.cache.lastSequence, batch: batch, resident: resident}
 }
 
 // KeepAttachments returns the argument of BeginFlush that keeps the last flush's attachments, and adds added.
