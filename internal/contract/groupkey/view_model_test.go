@@ -451,6 +451,13 @@ func (r *viewRun) checkCommit(before *custody.Container, entry *custody.HistoryE
 		}
 	}
 	r.checkAudience(new(r.readEntry(entry.Index)), audience...)
+	isOutsider := func(name string) bool { return r.views[name] != nil && !slices.Contains(stakeholders, name) }
+	for name, view := range r.views {
+		if slices.Contains(stakeholders, name) && !slices.ContainsFunc(audience, isOutsider) &&
+			r.Config.Participants.Find(name).Version > before.LastIndex {
+			delete(view.awaitsImage, before.Number)
+		}
+	}
 	for _, disclosure := range pending {
 		r.sendDisclosure(entry.Origin, disclosure.Recipient, entry, disclosure.Role)
 	}
@@ -516,6 +523,17 @@ func (r *viewRun) compareViews() {
 	}
 }
 
+// compareOwnRows checks each member's allowances, returned transfers, pending disclosures and proposals.
+func (r *viewRun) compareOwnRows() {
+	require.NoError(r.t, r.GetScanFunc(custody.Name)(nil, nil, func(key, value []byte) bool {
+		name, _, _ := strings.Cut(string(key[1:]), "\x00")
+		if r.views[name] != nil && strings.Contains("wbjy", string(key[:1])) {
+			require.Equal(r.t, value, r.views[name].rows[string(key)], "key %q", key)
+		}
+		return true
+	}))
+}
+
 func TestViewsEqualTheFullLedgerOnRandomSequences(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range *viewSeedCount {
@@ -533,6 +551,7 @@ func TestViewsEqualTheFullLedgerOnRandomSequences(t *testing.T) {
 				r.runOperationStep()
 				r.compareViews()
 			}
+			r.compareOwnRows()
 		})
 	}
 	t.Log(counts)
