@@ -176,15 +176,16 @@ func (e *execution) isLookup() bool {
 	}
 }
 
-// hideReason removes what the rejection outcome says about holds, and about the rows of the extensions.
+// hideReason removes what the rejection outcome says about holds, proposals and the rows of the extensions.
 func (e *execution) hideReason(outcome contract.Outcome) contract.Outcome {
-	kind := e.operation.Kind
-	if kind == KindRelease && outcome.Code == CodeNotAuthorized {
-		outcome.Code = CodeNoHold
+	kind, code := e.operation.Kind, outcome.Code
+	if code == CodeNotAuthorized && kind == KindRelease {
+		code = CodeNoHold
+	} else if code == CodeNotAuthorized && (kind == KindConfirmCorrection || kind == KindDeclineCorrection) {
+		code = CodeNoCorrection
 	}
-	if outcome.Code == CodeOnHold || outcome.Code == CodeNoHold || (kind == KindExtension && !outcome.IsCommitted()) {
-		return contract.Reject(outcome.Code, "%s is outside the view of %s, so the reason is withheld",
-			e.container.Number, e.Origin)
+	if code == CodeOnHold || code == CodeNoHold || code == CodeNoCorrection || (kind == KindExtension && code != "") {
+		return contract.Reject(code, "%s is outside the view of %s, so the reason is withheld", e.container.Number, e.Origin)
 	}
 	return outcome
 }

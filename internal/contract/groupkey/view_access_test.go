@@ -52,6 +52,20 @@ func TestOutsiderGetsTheSameAnswersWithAndWithoutAHold(t *testing.T) {
 	require.Equal(t, listAnswers(false), listAnswers(true))
 }
 
+func TestOutsiderCannotTellAProposalFromAnotherEntry(t *testing.T) {
+	f := newViewFixture(t)
+	f.commit("company1", custody.Operation{Kind: custody.KindRegister, Container: "FLEET1", AsMarked: true})
+	f.commit("company1", custody.Operation{Kind: custody.KindHandoff, Container: "FLEET1", Company: "company3"})
+	index, _ := f.commit("company1", custody.Operation{Kind: custody.KindCorrect, Container: "FLEET1", Reverse: true})
+	confirm := func(index uint64) ledger.Outcome {
+		_, entry := f.execute(outsider,
+			custody.Operation{Kind: custody.KindConfirmCorrection, Container: "FLEET1", Reference: index})
+		return entry.Outcome
+	}
+	require.Equal(t, custody.CodeNoCorrection, confirm(index).Code)
+	require.Equal(t, confirm(index-1), confirm(index))
+}
+
 func TestInspectionNamesNoIssuerOfAHold(t *testing.T) {
 	f := newViewFixture(t)
 	f.commit(viewHolder, custody.Operation{Kind: custody.KindRegister, Container: heldNumber})
