@@ -97,6 +97,8 @@ type Session struct {
 	// viewSubscription is the unanswered one, or zero. nextIdleViewTime is zero before the first delivery of records.
 	viewSubscription viewSubscription
 	nextIdleViewTime time.Time
+	// isCatchingUp reports that the last delivery of records was partial.
+	isCatchingUp bool
 	// hasHeldBatchQuery applies to the next heartbeat.
 	hasHeldBatchQuery bool
 }

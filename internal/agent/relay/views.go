@@ -66,10 +66,16 @@ func (s *viewSubscription) respond(delivery *memberview.Delivery) (byteCount int
 		member.deliveredRecordCount = max(member.deliveredRecordCount,
 			delivery.Own.Start+delivery.Public.Start+uint64(len(delivery.Own.Records)+len(delivery.Public.Records)))
 		if len(delivery.EpochEnds) == 0 && delivery.Image == nil {
+			s.session.isCatchingUp = isPartial(delivery)
 			s.session.nextIdleViewTime = server.options.Scheduler.GetTime().Add(IdleViewInterval)
 		}
 	}
 	return len(body)
+}
+
+// isPartial reports whether delivery lacks the last records of a log.
+func isPartial(delivery *memberview.Delivery) bool {
+	return len(delivery.Own.Proof)+len(delivery.Public.Proof) > 0
 }
 
 // enqueue makes the subscription a fetch.
@@ -168,7 +174,8 @@ func (s *Server) selectViewAction(
 	switch {
 	case err != nil:
 		return keepSubscription
-	case subscription.NeedsImage || backlog.RecordCount > maxLiveRecordCount || !row.IsActive():
+	case subscription.NeedsImage || backlog.RecordCount > maxLiveRecordCount || !row.IsActive() ||
+		session.isCatchingUp && backlog.RecordCount > 0:
 		return enqueueSubscription
 	case backlog.RecordCount == 0 && reader.Certificate.Size == subscription.SharedSize && hasHadDelivery:
 		return keepSubscription
@@ -196,7 +203,7 @@ func (s *Server) sendLiveDelivery(config *consortium.Config, reader *viewlog.Rea
 	}
 	id := config.GetMemberID(due.session.company.name)
 	delivery, err := s.buildViewDelivery(reader, id, &due.viewSubscription, limits)
-	if isSent = err == nil && len(delivery.Own.Proof)+len(delivery.Public.Proof) == 0; isSent {
+	if isSent = err == nil && !isPartial(delivery); isSent {
 		due.respond(delivery)
 	}
 	return isSent

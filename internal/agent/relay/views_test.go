@@ -211,6 +211,17 @@ func TestViewMemberCatchesUpOnItsOwnEntriesAcrossEpochsAndARecovery(t *testing.T
 	require.Less(t, len(alice.received), recordBytes*5/4)
 }
 
+func TestCatchUpOnAFewLargeRecordsDoesNotWaitForTheIntervalOfDeliveries(t *testing.T) {
+	s := newViewServer(t)
+	alice := s.connectAndCatchUp("alice")
+	for range 20 {
+		note := ledger.Transaction{Contract: viewtest.NoteContractName, Payload: make([]byte, 60_000)}
+		s.commit(s.NewBatch("company0", note))
+	}
+	alice.follow(2 * time.Second)
+	require.Equal(t, s.Certificate.Size, alice.GetPosition().SharedSize)
+}
+
 const secret = "secret-container"
 
 // writeSecrets commits entries that only bob may read, between some that name is due.
