@@ -54,3 +54,11 @@ func (n *node) startColdTier() {
 		return n.maintenance.repairer.RunObjectRepairs(ctx, n.stateMachine, tier.RepairObject, n.Logger)
 	})
 }
+
+// listAvoidedNodes also sends clients to other nodes while this one lacks the filters that their writes need.
+func (n *node) listAvoidedNodes() []string {
+	if n.maintenance.coldTier.LacksFilters() {
+		return append(slices.Clip(n.log.ListSlowNodes()), n.Config.Name)
+	}
+	return n.log.ListSlowNodes()
+}

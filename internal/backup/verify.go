@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/snapshot/join"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -99,10 +100,14 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 	if options.ShouldAudit && err == nil {
 		err = restored.DrainSharedLane() // The audit waits for the woven blocks, which nothing else executes here.
 	}
+	var firstRecordIndex uint64
+	if options.VisitEntry == nil && err == nil {
+		firstRecordIndex, err = s.checkColdTier(ctx, restored)
+	}
 	if options.ShouldAudit && err == nil {
 		_, err = audit.Run(ctx, audit.Options{
 			Source: audit.QueryFunc(restored.Query), Genesis: s.Genesis, Contracts: s.Contracts,
-			CheckEngine: s.Extensions.CheckGlobalEngine, FS: s.FS,
+			CheckEngine: s.Extensions.CheckGlobalEngine, FS: s.FS, FirstRecordIndex: firstRecordIndex,
 			Directory: filepath.Join(workDirectory, workDataDirectoryName, "audit"),
 		})
 	}
@@ -110,6 +115,21 @@ func Verify(ctx context.Context, options VerifyOptions) (backup Description, err
 		err = restored.UseStorage(func(opened *storage.Storage) error { return options.visitEntries(ctx, opened.Private) })
 	}
 	return backup, errors.Join(err, restored.Close())
+}
+
+// checkColdTier returns the private index from which the records of restored can be read. A restored company derives
+// the missing tables from its chains, so those are no fault of the backup.
+func (s *settings) checkColdTier(ctx context.Context, restored *replica.Replica) (firstRecordIndex uint64, _ error) {
+	err := restored.UseStorage(func(opened *storage.Storage) error {
+		lacksObjects, err := opened.Cold.LacksObjects(ctx)
+		if lacksObjects {
+			s.Logger.Warn("the archive no longer has all cold tables of this backup; after a restore, old records are " +
+				"unavailable until a node has written them again from the chain")
+			firstRecordIndex = opened.Cold.GetHead().Boundaries[cold.Records].PurgeLimit
+		}
+		return err
+	})
+	return firstRecordIndex, err
 }
 
 func (o *VerifyOptions) visitEntries(ctx context.Context, source *chain.Chain) error {

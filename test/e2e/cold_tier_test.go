@@ -122,6 +122,8 @@ func TestLostTablesAreWrittenAgainAndUnusedOnesDeleted(t *testing.T) {
 	}
 	c.putOldRecords()
 	c.waitUntilRowsAreCold()
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	c.createBackup(c.Companies[0], backupDirectory)
 	for _, path := range listObjects("*.table") {
 		require.NoError(t, os.WriteFile(path, []byte("corrupt"), 0o600))
 	}
@@ -139,6 +141,19 @@ func TestLostTablesAreWrittenAgainAndUnusedOnesDeleted(t *testing.T) {
 		require.True(t, timing.Sleep(ctx, pollInterval), "the archive still has one of %q", damagedPaths)
 	}
 	require.Equal(t, []string{"1", "2", "3", "5"}, c.listOldValues(follower))
+
+	// The backup names the deleted tables.
+	nodes, source := c.Companies[0].Nodes, []string{"--from", backupDirectory}
+	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", nodes[0].ConfigFile, backupDirectory)
+	require.NoError(t, c.Wipe(c.newContext(), nodes...))
+	for _, member := range nodes {
+		arguments := []string{"backup", "restore", "--config", member.ConfigFile, "--generation", "2"}
+		clustertest.RunCommand(t, c.Cluster, append(arguments, source...)...)
+		source = nil
+	}
+	c.startAndConnect()
+	require.Equal(t, []string{"1", "2", "3", "5"}, c.listOldValues(c.clients[c.Companies[0]]))
+	c.auditNode(nodes[1])
 }
 
 // startArchiveProxy returns the settings of an archive on a real S3 server, whose requests wait while isHung is set.

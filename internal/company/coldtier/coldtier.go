@@ -52,6 +52,8 @@ type Tier struct {
 	Options
 	failure    atomic.Pointer[error]
 	purgedSize atomic.Uint64
+	// store is that of maintainer, or nil.
+	store atomic.Pointer[cold.Store]
 
 	// Only Run uses the rest.
 	maintainer *cold.Maintainer
@@ -72,6 +74,12 @@ func (t *Tier) Err() error {
 
 // GetPurgedSize returns the number of private entries whose records the node has purged from its state.
 func (t *Tier) GetPurgedSize() uint64 { return t.purgedSize.Load() }
+
+// LacksFilters is cold.Store.LacksFilters.
+func (t *Tier) LacksFilters() bool {
+	store := t.store.Load()
+	return store != nil && store.LacksFilters()
+}
 
 // Run works until ctx ends.
 func (t *Tier) Run(ctx context.Context) error {
@@ -94,6 +102,7 @@ func (t *Tier) useMaintainer(ctx context.Context, use storage.UseFunc) error {
 	return t.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
 		if t.maintainer == nil || t.maintainer.Store != opened.Cold {
 			t.maintainer, t.proposed = t.Replica.NewColdMaintainer(opened), nil
+			t.store.Store(opened.Cold)
 		}
 		return use(ctx, opened)
 	})

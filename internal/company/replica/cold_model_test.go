@@ -665,7 +665,9 @@ func TestRewindForgetsTheColdIDsOfAbandonedEntries(t *testing.T) {
 		}
 		return nil
 	}))
+	m.objects.IsDown.Store(true)
 	m.restoreRewound(keptSize)
+	m.objects.IsDown.Store(false)
 	m.applyBarrier()
 	m.slot = kept.slot
 	m.applyAndFollow(nil)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -27,4 +28,28 @@ func (s stateWithoutRecords) Put(key, value []byte) {
 	if !isRecordKey(key) {
 		s.State.Put(key, value)
 	}
+}
+
+// listPurgedIDs returns the rows of the undated ids that the node lacks, as far as they may be of shared entries from
+// sharedSize on. It reads the requestJournal, because an old backup can name tables that the archive has deleted.
+func (r *Replica) listPurgedIDs(ctx context.Context, sharedSize uint64) (rowValues, error) {
+	purged, private := rowValues{}, r.storage.Private
+	if r.cold.getPurgeLimit(cold.RequestIDs) == 0 {
+		return purged, nil
+	}
+	search := weaveSearch{private: private, privateSize: private.GetSize(), rewinds: r.rewinds}
+	start, _, err := search.findFirstEntry(ctx, sharedSize+1)
+	if err != nil {
+		return nil, err
+	}
+	addRow := func(key, value []byte) error {
+		if _, isLocal := r.writer.State.Get(key); !isLocal && key[0] == tableUndatedRequests {
+			if delete(purged, string(key)); isBelowPurgeLimit(&r.cold.head, key, value) {
+				purged[string(key)] = bytes.Clone(value)
+			}
+		}
+		return nil
+	}
+	return purged, private.Read(ctx, start, private.GetSize(),
+		func(_ uint64, data []byte) error { return visitJournalEntry(data, addRow) })
 }

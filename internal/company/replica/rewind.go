@@ -207,7 +207,7 @@ func (r *Replica) rewindCertificates() {
 // dropSharedRequests forgets the shared requests whose entries are after marked, so that their ids name no other entry.
 // It also drops the pending ones, which can refer to abandoned entries or be encrypted under their keys. A request
 // whose linked writes have run keeps its id, since the private chain keeps those writes.
-func (r *Replica) dropSharedRequests(ctx context.Context) (err error) {
+func (r *Replica) dropSharedRequests(ctx context.Context) error {
 	size, lastNumbers := r.marked.Checkpoint.Size, r.marked.LastBatchNumbers.GetNumbers(r.options.Company)
 	r.outbox, r.withheldSenders, r.restoredWrites = newOutbox(lastNumbers), withheldSenders{}, restoredWrites{}
 	clear(r.deferred.byKey)
@@ -215,7 +215,7 @@ func (r *Replica) dropSharedRequests(ctx context.Context) (err error) {
 	r.unknownBatches = slices.DeleteFunc(r.unknownBatches,
 		func(batch UnknownBatch) bool { return !lastNumbers.Contains(batch.Number) })
 	rows := r.requests.rows
-	dropRow := func(key, value []byte) bool {
+	dropRow := func(key, value []byte) {
 		request, bucket := decodeRequestRow(key, value), codec.NewReader(value).ReadUint()
 		switch counts := &r.requests.counts; {
 		case request.Scope != contract.Shared || request.Phase != PhaseQueued && request.FirstIndex < size:
@@ -229,10 +229,17 @@ func (r *Replica) dropSharedRequests(ctx context.Context) (err error) {
 				counts.removeSharedID(key[0], bucket)
 			}
 		}
-		return true
 	}
+	purged, err := r.listPurgedIDs(ctx, size)
 	for _, keyspace := range requestKeyspaces {
-		err = errors.Join(err, rows.visitAllRows(ctx, []byte{keyspace}, []byte{keyspace + 1}, dropRow))
+		local := rows.NewIterator([]byte{keyspace}, []byte{keyspace + 1})
+		for local.Next() {
+			dropRow(local.Key(), local.Value())
+		}
+		err = errors.Join(err, local.Close())
+	}
+	for _, key := range slices.Sorted(maps.Keys(purged)) {
+		dropRow([]byte(key), purged[key])
 	}
 	r.requests.counts.start.shared = min(r.requests.counts.start.shared, size)
 	return err

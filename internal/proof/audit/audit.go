@@ -39,6 +39,8 @@ type Options struct {
 	Directory string
 	// KeepsCheckpoint leaves the state of a passed audit in Directory, and starts from the one that is there.
 	KeepsCheckpoint bool
+	// FirstRecordIndex leaves the records that were last written before it out of a full audit's comparison of states.
+	FirstRecordIndex uint64
 	// OnProgress, if set, is called for each page with the entries checked so far. Calls do not overlap.
 	OnProgress func(checkedCount, totalCount uint64)
 }
@@ -121,7 +123,7 @@ func Run(ctx context.Context, options Options) (_ Report, err error) {
 
 // readSummary prepares an audit from start, which may be nil.
 func (a *auditor) readSummary(ctx context.Context, start *checkpoint) error {
-	var startIndex uint64
+	startIndex := a.FirstRecordIndex
 	if start != nil {
 		startIndex, a.report = start.Private.Tree.Size, start.Report
 	}

@@ -166,7 +166,11 @@ func TestCacheIsBoundedAndCanBeLost(t *testing.T) {
 			require.NoError(t, durable.WriteBytes(vfs.Default, path, make([]byte, size)))
 		}
 		f.requireRowAfterRestart(7, 3)
+		require.True(t, f.Store.LacksFilters())
 		require.NoError(t, f.UpdateDisk(t.Context()))
+		_, err := f.readValue(t.Context(), f.getKey(99_999)) // Its filter is beyond the limit.
+		require.NoError(t, err)
+		require.False(t, f.Store.LacksFilters())
 		f.requireRowAfterRestart(7, 1)
 	}
 	require.NoError(t, vfs.Default.RemoveAll(f.options.Directory))

@@ -31,6 +31,8 @@ type fileCache struct {
 	slots [maxOpenFileCount]openSummary
 	// filled is the catalog of the last complete fill, or nil once a file has been found damaged or deleted.
 	filled atomic.Pointer[filledCache]
+	// hasMissed reports that a read has lacked a file since filled was last set.
+	hasMissed atomic.Bool
 }
 
 type filledCache struct {
@@ -51,6 +53,9 @@ func (c *fileCache) getPath(name string) string {
 	return c.store.options.FS.PathJoin(c.store.options.Directory, name)
 }
 
+// LacksFilters reports whether lookups of new keys wait for files that the cache has yet to fetch, as on a new node.
+func (s *Store) LacksFilters() bool { return s.files.hasMissed.Load() && s.files.filled.Load() == nil }
+
 // discardFile makes the next fill fetch a file that cannot be read.
 func (c *fileCache) discardFile(name string, cause error) {
 	if !errors.Is(cause, fs.ErrNotExist) {
@@ -58,6 +63,8 @@ func (c *fileCache) discardFile(name string, cause error) {
 	}
 	if filled := c.filled.Load(); filled != nil && filled.names[name] {
 		c.filled.CompareAndSwap(filled, nil)
+	} else if filled == nil {
+		c.hasMissed.Store(true)
 	}
 }
 
@@ -193,6 +200,7 @@ func (c *fileCache) switchCatalog(ctx context.Context, next *catalog, budget *ba
 	c.closeFiles() // An open file keeps its disk space.
 	if err = cmp.Or(err, fetchErr); err == nil {
 		c.filled.Store(filled)
+		c.hasMissed.Store(false)
 	}
 	return err
 }

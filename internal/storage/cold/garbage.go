@@ -24,17 +24,8 @@ func (m *Maintainer) CollectGarbage(
 	ctx context.Context, getCutoff func(lastUploadTime time.Time) time.Time,
 ) (deletedCount int, _ error) {
 	head := m.Store.GetHead()
-	newest, err := m.Store.loadCatalog(ctx, head)
-	if err != nil || head.catalogBytes == 0 {
-		return 0, err
-	}
-	objects, err := m.Store.options.Objects.ListObjects(ctx)
+	objects, isNeeded, err := m.Store.listObjects(ctx, head)
 	if err != nil {
-		return 0, err
-	}
-	isNeeded := map[string]bool{}
-	newest.addNames(isNeeded)
-	if err := m.checkAreListed(isNeeded, objects); err != nil {
 		return 0, err
 	}
 	horizon := findHorizon(objects, head.Sequence, getCutoff)
@@ -89,17 +80,39 @@ func parseCatalogName(name string) (id objectID, isCatalog bool) {
 	return id, id.formatName(catalogSuffix) == name
 }
 
-func (m *Maintainer) checkAreListed(names map[string]bool, objects []ObjectInfo) (err error) {
-	isListed := make(map[string]bool, len(objects))
+// listObjects returns all objects, and the names of those of head. It fails if one of those is missing.
+func (s *Store) listObjects(ctx context.Context, head *Head) (_ []ObjectInfo, names map[string]bool, _ error) {
+	if head.catalogBytes == 0 {
+		return nil, nil, nil
+	}
+	listed, err := s.loadCatalog(ctx, head)
+	if err != nil {
+		return nil, nil, err
+	}
+	objects, err := s.options.Objects.ListObjects(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	names, isStored := map[string]bool{}, make(map[string]bool, len(objects))
+	listed.addNames(names)
 	for _, object := range objects {
-		isListed[object.Name] = true
+		isStored[object.Name] = true
 	}
 	for name := range names {
-		if !isListed[name] {
-			err = m.Store.newReadError(name, errUnlisted)
+		if !isStored[name] {
+			err = s.newReadError(name, errUnlisted)
 		}
 	}
-	return err
+	return objects, names, err
+}
+
+// LacksObjects reports whether an object of the newest head is missing, so that it must be derived from the chains.
+func (s *Store) LacksObjects(ctx context.Context) (bool, error) {
+	_, _, err := s.listObjects(ctx, s.GetHead())
+	if isDamagedObject(err) {
+		return true, nil
+	}
+	return false, err
 }
 
 // findHorizon returns the last sequence, up to maxSequence, through which all objects precede the cutoff. Each later
