@@ -110,6 +110,24 @@ func TestColdRowsServeReadsWritesAnEmptyNodeAndRestores(t *testing.T) {
 	c.auditNode(replaced)
 }
 
+func TestReadReplicaPurgesAndServesColdRows(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useColdTier(createArchiveDirectory(t), ""))
+	sender, old := c.clients[c.Companies[0]], c.putOldRecords()
+	c.waitUntilRowsAreCold()
+	added, err := c.CreateNode(c.Companies[0].Name)
+	require.NoError(t, err)
+	settings, err := added.Company.Files.FindNode(added.Name)
+	require.NoError(t, err)
+	require.NoError(t, c.Start(c.newContext(), added))
+	c.runAs(added.Company, "node", "add", added.Name, settings.GetCompanyAddress(), "--read-only", "--wait")
+
+	reader := c.connectToNode(added)
+	c.commit(reader, client.PutIfVersion("old/a", []byte("10"), old[0].Version))
+	clustertest.WaitUntilRowsAreCold(t, sender, added)
+	require.Equal(t, []string{"10", "2", "3", "5"}, c.listOldValues(reader))
+}
+
 func TestLostTablesAreWrittenAgainAndUnusedOnesDeleted(t *testing.T) {
 	t.Parallel()
 	directory := createArchiveDirectory(t)

@@ -66,10 +66,16 @@ func (q *Query) getRow(scope contract.Scope, key []byte) (value []byte, found bo
 	if isTombstone(key, value) {
 		return nil, false
 	}
+	if found || q.err != nil || findColdSource(key) == nil {
+		return value, found
+	}
 	// A purge follows the head that allows it, so the head is read after the row.
 	head := q.getPublication().coldHead
-	if found || q.err != nil || head.PreviousExportID == 0 || findColdSource(key) == nil {
-		return value, found
+	if q.view != nil {
+		head = q.view.coldHeads[scope]
+	}
+	if head.PreviousExportID == 0 {
+		return nil, false
 	}
 	q.unlockLane()
 	value, found, q.err = readColdValue(q.ctx, q.replica.storage.Cold, head, key)

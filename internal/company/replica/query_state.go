@@ -129,8 +129,8 @@ func (q *Query) scanRows(start, end []byte, firstRecordIndex uint64, visit func(
 	if view == nil {
 		view = &View{}
 		defer view.Close()
-		if view.published = q.addLaneToView(view, scope); scope == contract.Shared {
-			q.waitForMarker(view.published.Executed.Slot)
+		if published := q.addLaneToView(view, scope); scope == contract.Shared {
+			q.waitForMarker(published.Executed.Slot)
 		}
 	}
 	rows := view.getLaneView(q, scope)
@@ -138,7 +138,7 @@ func (q *Query) scanRows(start, end []byte, firstRecordIndex uint64, visit func(
 		return q.err
 	}
 	q.unlockLane()
-	local, head := rows.NewIterator(start, end), view.published.coldHead
+	local, head := rows.NewIterator(start, end), view.coldHeads[scope]
 	return visitTieredRows(q.ctx, q.replica.storage.Cold, head, local, start, end, firstRecordIndex, visit)
 }
 

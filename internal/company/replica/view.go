@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -34,6 +35,8 @@ type View struct {
 	markedSize uint64
 	// lanes holds the state of each scope, or nil.
 	lanes [contract.Shared + 1]*state.View
+	// coldHeads has the head under which each of those was captured.
+	coldHeads [contract.Shared + 1]*cold.Head
 }
 
 // OpenView returns a View of the private state and, with includesShared, of the shared state too. Only the
@@ -120,7 +123,9 @@ func (q *Query) addLaneToView(view *View, scope contract.Scope) *publication {
 	if q.lockLane(scope) {
 		view.lanes[scope] = q.replica.getLaneState(scope).NewView()
 	}
-	return q.getPublication()
+	published := q.getPublication()
+	view.coldHeads[scope] = published.coldHead
+	return published
 }
 
 // ReadView calls read with a query of view, as Replica.Query does. Its progress is the view's. Any number of

@@ -3,9 +3,11 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"path"
 
 	"github.com/nerova-freight/ledger/internal/storage/cold"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // coldObjects implements cold.ObjectStore. Package cold encrypts the objects.
@@ -27,7 +29,14 @@ func (c coldObjects) GetSize(ctx context.Context, name string) (int64, error) {
 
 // ReadRange accepts every version, because no name is used twice.
 func (c coldObjects) ReadRange(ctx context.Context, name string, buffer []byte, offset int64) error {
-	return c.archive.readObjectRange(ctx, c.getKey(name), ObjectVersion{}, buffer, offset)
+	err := c.archive.readObjectRange(ctx, c.getKey(name), ObjectVersion{}, buffer, offset)
+	if err == nil || errors.Is(err, damage.ErrDamaged) {
+		return err
+	}
+	if size, sizeErr := c.GetSize(ctx, name); sizeErr == nil && size < offset+int64(len(buffer)) {
+		return damage.Errorf("archive object %s is truncated to %d bytes", c.getKey(name), size)
+	}
+	return err
 }
 
 func (c coldObjects) ListObjects(ctx context.Context) ([]cold.ObjectInfo, error) {
