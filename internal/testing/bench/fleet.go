@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // The containers of the aged mix. Their properties depend on the identifier, so they are the same under every seed.
@@ -26,6 +28,12 @@ func (d *dataset) getReportDelay(rank int32) time.Duration {
 		return 0
 	}
 	return minReportDelay + time.Duration(identifier*scatterMultiplier%uint64(maxReportDelay-minReportDelay))
+}
+
+// waitForNextEventTime returns in the next whole second. A handoff with the companies and the event time of one that an
+// earlier run or the load has sent would be rejected as its repetition.
+func waitForNextEventTime(ctx context.Context) {
+	timing.Sleep(ctx, time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 }
 
 // getEventTime returns the Request.Time of a handoff of the container with rank that is sent now.

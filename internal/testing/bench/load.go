@@ -132,6 +132,10 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 		model.containers[write.rank] = newContainerState(&write.result)
 		return nil
 	}
+	if !model.isNewFleet {
+		waitForNextEventTime(ctx)
+	}
+	registeredCount := writeCount
 	err = r.sendBulk(ctx, r.planPlacement(), checkPlacement)
 	if err == nil && (r.config.isAged() || len(r.config.Participants) > 0) && !model.isNewFleet {
 		// The voters and the owners of the prefixes still hold the containers that they have just registered.
@@ -139,6 +143,9 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 	}
 	if err != nil {
 		return writeCount, fmt.Errorf("distribute the containers: %w", err)
+	}
+	if writeCount > registeredCount {
+		waitForNextEventTime(ctx)
 	}
 	model.idle = make([]idleContainers, len(r.config.Companies))
 	classCount := getClass(int32(r.config.ContainerCount)) + 1
