@@ -132,6 +132,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Executing a block at a time](batch-execution.md)
 - [Capacity under rule version 4, and each stage's floor](capacity-floors.md)
 - [Where the time goes on 45 machines](time-breakdown.md)
+- [The cloud case on separate machines, after the pacing](separate-machines.md)
 - [The cost of a commit, and what limits 45 machines](commit-cost.md)
 - [Measuring the stages of a write, and where the time goes in the cloud case](stages.md)
 - [Where a commit spends its time with 3 ms syncs](commit-tail.md)
