@@ -16,6 +16,7 @@ The key stays only in its entry, which is part of the container's history. The q
 
 The [index](../internal/company/disclosureindex/disclosureindex.go) has about 18 bytes for each disclosure to the company itself, and no key. The shared lane writes it, so a crash, a rewind and a rebuild treat it like the state.
 A *marker* in the shared state says that a company has ever received such a key for a prefix. Without it, a feed would search the index, or walk a history, for every foreign entry.
+It costs a feed one read of the state for each such entry, where a bitmap took one for 1,024; that was not timed.
 A marker for each container would have taken 750 MB for 25 million of them.
 
 A node that prepares a correction reads the earlier disclosures from the history, which it reads anyway to find the earlier corrections. The contract no longer knows that a sender has disclosed

@@ -38,7 +38,7 @@ The contract cannot check an index in a payload. `groupkey.MayFetchEntry` theref
 were equal, all 52,845 predictions were right, and the recipients of 32,489 disclosures opened them from their views. No key occurred in the records of two containers.
 A view cannot predict four rejections, which the test excepts: a hold for an outsider, the repetition of a live report, a closed entry, and the refusal of an expired proposal that the queue has deleted. Only the operation's parties and readers can then read its details.
 
-The test found two stakes that ended with no entry and later resumed, with outdated rows: an assignment whose assigner regained the prefix, and an expired offer whose receiver then got the prefix.
+Removing any of seven filters and checks fails a test. The test found two stakes that ended with no entry and later resumed, with outdated rows: an assignment whose assigner regained the prefix, and an expired offer whose receiver then got the prefix.
 
 | Handoff, in `BenchmarkHandoffWithViewMembers` | µs, including the test ledger | Added bytes |
 |---|---|---|
@@ -47,6 +47,7 @@ The test found two stakes that ended with no entry and later resumed, with outda
 | Between view members | 4.9-5.8 | 90 |
 
 These are three runs on a busy machine. The 90 bytes are the table row and the registration; the estimate was 14. `TestOrdinaryMovesGainNoReadWriteOrByte` shows equal reads, writes and entry lengths for voters under versions 5 and 6, also with view members.
+Under version 5, `BenchmarkVesselHandoffs` took 1.50-1.60 µs a handoff before version 6 had any rule, and 1.46-1.68 µs after (four alternating pairs).
 A container with an operator that is neither of its last two holders costs one more read while view members exist.
 
 ## What a view's node must still do
