@@ -86,6 +86,10 @@ type call struct {
 	sendTime          time.Time
 	// connection is set while an attempt is in flight on it.
 	connection *connection
+	// secondConnection is set while a repetition is in flight beside that attempt. earlierReplyCount is the replyCount
+	// of connection when that began.
+	secondConnection  *connection
+	earlierReplyCount int
 	// mayBeWritten is set once an attempt of a submit has ended without a refusal, or needsFinalRefusal is set.
 	mayBeWritten bool
 	// isAdmitted is set once a node has answered PENDING. unansweredNodes names those that have received an attempt,
@@ -186,6 +190,10 @@ func (c *Client) markUnsentLocked() {
 // removeCallLocked forgets a finished call and releases its memory budget.
 func (c *Client) removeCallLocked(finished *call) {
 	delete(c.calls, finished.id)
+	c.endSampleLocked(finished)
+	for finished.connection != nil {
+		finished.endAttempt(finished.connection)
+	}
 	budget := &c.lanes[finished.lane]
 	budget.pendingBytes -= finished.chargedBytes
 	c.grantReservationsLocked(budget)
@@ -193,14 +201,12 @@ func (c *Client) removeCallLocked(finished *call) {
 
 // abandonCallLocked removes a call that has no final reply, and returns its failure.
 func (c *Client) abandonCallLocked(abandoned *call, reason error) completion {
+	isInFlight := abandoned.connection != nil
 	c.removeCallLocked(abandoned)
-	if abandoned.connection != nil {
-		abandoned.connection.inFlightCount--
-	}
 	if lastError := cmp.Or(c.connectError, abandoned.lastError); !errors.Is(reason, lastError) {
 		reason = joinLastError(reason, lastError)
 	}
-	if abandoned.requestID != "" && (abandoned.mayBeWritten || abandoned.connection != nil) {
+	if abandoned.requestID != "" && (abandoned.mayBeWritten || isInFlight) {
 		reason = &PendingError{RequestID: abandoned.requestID, Cause: reason}
 	}
 	return completion{call: abandoned, err: reason}
@@ -224,11 +230,15 @@ func (c *Client) removeCallsLocked(getReason func(*call) error) []completion {
 func (c *Client) closeConnectionLocked(closed *connection) {
 	closed.close()
 	for _, unfinished := range c.calls {
-		if unfinished.connection == closed {
-			unfinished.connection, unfinished.mayBeWritten = nil, true
-			if node := closed.firstReply.Node; !slices.Contains(unfinished.unansweredNodes, node) {
-				unfinished.unansweredNodes = append(unfinished.unansweredNodes, node)
-			}
+		if !unfinished.endAttempt(closed) {
+			continue
+		}
+		c.endSampleLocked(unfinished)
+		unfinished.mayBeWritten = true
+		if node := closed.firstReply.Node; !slices.Contains(unfinished.unansweredNodes, node) {
+			unfinished.unansweredNodes = append(unfinished.unansweredNodes, node)
+		}
+		if unfinished.connection == nil {
 			c.readyCalls = append(c.readyCalls, unfinished)
 			c.hasUnsent = true
 		}
@@ -257,6 +267,9 @@ func (c *Client) getSendDelayLocked(current *connection, now time.Time) time.Dur
 func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.standby == current || c.connection == current && len(current.repeatedCalls) > 0 {
+		return c.takeRepeatedCallsLocked(current), 0
+	}
 	if c.connection != current || !c.hasUnsent && !current.needsPing {
 		return nil, 0
 	}
@@ -280,6 +293,7 @@ func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 		takenCount++
 		if c.calls[ready.id] == ready {
 			ready.connection, ready.sendTime = current, now
+			c.recordSendLocked(ready)
 			frame.byteCount += ready.getEncodedBytes()
 			frame.calls = append(frame.calls, ready)
 		}
@@ -302,8 +316,11 @@ func (c *Client) receiveFrame(
 ) []completion {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.connection != current && c.drainingConnection != current {
+	if c.connection != current && c.drainingConnection != current && c.standby != current {
 		return completions
+	}
+	if current.replyCount += len(frame.Replies); c.standby == current {
+		current.silentTickCount = 0
 	}
 	c.observePositionLocked(frame.Position)
 	if c.connection == current {
@@ -313,12 +330,23 @@ func (c *Client) receiveFrame(
 	isNodeOutdated := false
 	for _, reply := range frame.Replies {
 		answered := c.calls[reply.Id]
-		if answered == nil || answered.connection != current {
+		if answered == nil || !answered.endAttempt(current) {
 			continue
 		}
-		answered.connection = nil
-		current.inFlightCount--
 		c.silenceDoublingCount = 0
+		c.endSampleLocked(answered)
+		if reply.GetSubmit().GetStatus() == nerovav1.Status_PENDING {
+			answered.mayBeWritten, answered.isAdmitted = true, true
+		}
+		if answered.connection != nil && !isOutcome(reply) {
+			continue
+		}
+		if answered.connection != nil && c.standby == current {
+			c.considerStandbyLocked(answered)
+		}
+		if answered.requestID != "" {
+			c.writeCount++
+		}
 		current.placement.transactionCount += max(1, len(reply.GetSubmit().GetResults()))
 		if answered.lane == lanePrivate && reply.GetSubmit() != nil {
 			current.hasNewCommit = true
@@ -350,7 +378,6 @@ func (c *Client) handleReplyLocked(
 	current *connection, answered *call, reply *nerovav1.Reply,
 ) (completed completion, isFinal bool) {
 	if response := reply.GetSubmit(); response != nil && response.Status == nerovav1.Status_PENDING {
-		answered.mayBeWritten, answered.isAdmitted = true, true
 		answered.lastError = errors.New(cmp.Or(response.Reason, "the node has no outcome yet"))
 		c.scheduleRetryLocked(answered)
 		return completion{}, false

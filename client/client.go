@@ -1,10 +1,10 @@
 // Package client is the Go SDK for a nerova company's nodes.
 //
-// A Client multiplexes writes and point reads on one gRPC stream, to a near follower that it
-// picks at random, and stays there through a change of leader. It retries a request under the same
-// request id until the outcome is final, so a retry never applies it twice. It moves when its node
-// disconnects, stops responding, is slow or has no leader, and a read never shows an older ledger
-// than one that the same Client has already seen.
+// A Client multiplexes writes and point reads on one gRPC stream to a near node: the leader if the Client
+// keeps writing and the leader has spare capacity, and otherwise a random follower. It retries a request under the same
+// request id until the outcome is final, so a retry never applies it twice. It repeats up to 5% of its calls at
+// a second node when they are late. It moves when its node disconnects, stops responding, is slow or has no leader, and
+// a read never shows an older ledger than one that the same Client has already seen.
 //
 // Writes take one of two forms. Submit sends the caller's transactions as one request. Enqueue and
 // Start merge many callers' transactions into requests. An idle Client sends at once; a busy one
@@ -42,18 +42,18 @@ type Options struct {
 	// interval saves CPU and adds half of its length to the average latency.
 	BatchInterval time.Duration
 	// SilenceTimeout is how long a node may leave calls and pings unanswered before the Client
-	// tries another node.
+	// tries another node. A fiftieth of it is the least time after which a call counts as late.
 	SilenceTimeout time.Duration
 	// MaxPendingBytes bounds the memory held by unfinished operations. It applies separately to
 	// private writes, shared writes and reads, so that a stall of one does not block the others.
 	MaxPendingBytes int
-	// PreferLeader moves the Client to the company's leader, which saves each write one round trip
-	// between nodes. It is off because the leader then does all clients' work, and all of them reconnect
+	// PreferLeader moves the Client to the company's leader even if that is busy, which saves each write one round
+	// trip between nodes. It is off because the leader then does all clients' work, and all of them reconnect
 	// when it fails. Set it for a few light clients that need the lowest latency (journal/client-placement.md).
 	PreferLeader bool
 	// DisableLeaderPreference keeps the Client on the first node in its profile that responds and has a
-	// leader, whatever its role or speed. It is off because clients then do not spread over the nodes. Set
-	// it to place a client by hand (journal/client-placement.md).
+	// leader, whatever its role or speed, and repeats no late call. It is off because clients then do not spread over
+	// the nodes. Set it to place a client by hand (journal/client-placement.md).
 	DisableLeaderPreference bool
 }
 
@@ -109,6 +109,7 @@ type Client struct {
 	observedPositionText string
 
 	failover
+	hedging
 }
 
 // New returns a Client for the profile's nodes. It connects when the first operation starts. It
@@ -130,8 +131,10 @@ func New(profile *Profile, options Options) (*Client, error) {
 		cancel:           cancel,
 		calls:            make(map[uint64]*call),
 		credentialSource: credentialSource,
+		hedging:          hedging{repeatCredit: initialRepeatCredit},
 		failover: failover{
 			profile: &initialProfile, credential: credentialSource.getIdentity(), connectionChanged: make(chan struct{}),
+			leaderMoveDelay: minLeaderMoveDelay,
 		},
 	}, nil
 }

@@ -36,6 +36,9 @@ type connection struct {
 	lastFrameTime   time.Time
 	needsPing       bool
 	placement       placement
+	slowNodes       []string // From the last frame.
+	replyCount      int
+	repeatedCalls   []*call // Repetitions of late calls that wait for the next frame.
 }
 
 // openConnection connects to a node and waits for its reply to a ping. Cancelling ctx aborts only

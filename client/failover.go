@@ -57,6 +57,9 @@ type failover struct {
 	importCount       int     // Running calls of Import, which a move would cancel.
 	refusalBackoff    time.Duration
 	nextRefusalSearch time.Time
+	writeCount        int // Answered submits.
+	// leaderMoveDelay precedes a move to a leader with spare capacity. It grows each time that capacity runs out.
+	leaderMoveDelay time.Duration
 
 	monitorTimer *time.Timer
 	isMonitoring bool
@@ -218,6 +221,7 @@ func (c *Client) runMonitorTick() {
 	switch {
 	case c.isBusyLocked() && c.connection != nil:
 		c.checkSilenceLocked(c.connection)
+		c.checkStandbyLocked()
 	case !c.isBusyLocked() && c.search != nil && c.search.isAcceptable == nil:
 		c.stopSearchLocked()
 	}
@@ -250,7 +254,7 @@ func (c *Client) observeNodeLocked(current *connection, frame *nerovav1.Multiple
 	if frame != current.firstReply && len(c.calls) == 0 && current.silentTickCount <= ticksPerSilenceTimeout {
 		c.silenceDoublingCount = 0
 	}
-	current.lastFrameTime = time.Now()
+	current.lastFrameTime, current.slowNodes = time.Now(), frame.SlowNodes
 	c.endSilenceLocked(current)
 	c.considerMoveLocked(current, frame)
 }
@@ -413,6 +417,9 @@ func (c *Client) handleConnectionError(broken *connection, err error) {
 	c.refreshRefusedCredential(err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.standby == broken {
+		c.closeStandbyLocked()
+	}
 	if c.connection != broken {
 		c.stopDrainingLocked(broken)
 		return
@@ -428,6 +435,7 @@ func (c *Client) handleConnectionError(broken *connection, err error) {
 // and queues the calls that were in flight again.
 func (c *Client) replaceConnectionLocked(next *connection) {
 	c.stopSearchLocked()
+	c.closeStandbyLocked()
 	if c.connection != nil {
 		c.closeConnectionLocked(c.connection)
 	}

@@ -207,6 +207,7 @@ func (f *receivedFrame) reply(position string, reply *nerovav1.Reply) {
 	reply.Id = f.Calls[0].Id
 	f.responses <- &nerovav1.MultiplexResponse{
 		Node: f.node.name, Leader: f.node.leader, Position: position, Replies: []*nerovav1.Reply{reply},
+		LeaderHasCapacity: f.node.report.Load().GetLeaderHasCapacity(),
 	}
 }
 

@@ -29,6 +29,9 @@ const (
 	drainTimeout = 5 * time.Second
 	// heavyTransactionCount answered transactions end the delay: few clients are so busy, and each loads its node.
 	heavyTransactionCount = 10_000
+	// After minLeaderWriteCount writes, which repay a handshake, a Client moves to a leader with spare capacity.
+	minLeaderWriteCount                       = 32
+	minLeaderMoveDelay, leaderMoveDelayFactor = 200 * time.Millisecond, 8
 )
 
 // nodeCondition is the reason, if any, to leave the present node.
@@ -36,9 +39,9 @@ type nodeCondition int
 
 const (
 	conditionSuitable nodeCondition = iota
-	conditionLeader
-	// conditionFollower applies under Options.PreferLeader.
+	// conditionFollower applies while the Client prefers the leader, and conditionLeader while that has no capacity.
 	conditionFollower
+	conditionLeader
 	conditionDistant
 	conditionSlow
 	conditionLeaderless
@@ -48,7 +51,8 @@ const (
 type placement struct {
 	condition nodeCondition
 	// isDistant reports that a nearer node accepted connections, but did not serve.
-	isDistant bool
+	isDistant  bool
+	isAtLeader bool
 	// moveDelay doubles after each attempt, and moveTime is that of the next.
 	moveDelay        time.Duration
 	moveTime         time.Time
@@ -68,17 +72,21 @@ func (c *Client) assessNode(frame *nerovav1.MultiplexResponse, isDistant bool) n
 		return conditionSlow
 	case isDistant:
 		return conditionDistant
-	case isLeader:
+	case isLeader && !frame.LeaderHasCapacity:
 		return conditionLeader
+	case !isLeader && frame.LeaderHasCapacity && c.writeCount >= minLeaderWriteCount:
+		return conditionFollower
 	}
 	return conditionSuitable
 }
 
-func (p *placement) setCondition(condition nodeCondition, isFirstReply bool) {
+func (p *placement) setCondition(condition nodeCondition, isFirstReply bool, leaderMoveDelay time.Duration) {
 	*p = placement{condition: condition, isDistant: p.isDistant}
 	switch {
-	case condition == conditionLeaderless && isFirstReply, condition == conditionFollower:
+	case condition == conditionLeaderless && isFirstReply:
 		p.scheduleMove(minRetryBackoff)
+	case condition == conditionFollower:
+		p.scheduleMove(leaderMoveDelay)
 	case condition == conditionLeaderless:
 		p.scheduleMove(leaderlessMoveDelay)
 	case condition == conditionSlow:
@@ -99,8 +107,8 @@ func (p *placement) scheduleMove(delay time.Duration) {
 }
 
 func (p *placement) isMoveDue() bool {
-	return p.condition != conditionSuitable &&
-		(p.attemptCount == 0 && p.transactionCount >= heavyTransactionCount || time.Now().After(p.moveTime))
+	isUrgent := p.condition != conditionFollower && p.attemptCount == 0 && p.transactionCount >= heavyTransactionCount
+	return p.condition != conditionSuitable && (isUrgent || time.Now().After(p.moveTime))
 }
 
 // considerMoveLocked starts the search for a better node than that of frame, once it is due.
@@ -108,8 +116,14 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 	plan := &current.placement
 	condition := c.assessNode(frame, plan.isDistant)
 	if condition != plan.condition {
-		plan.setCondition(condition, frame == current.firstReply)
+		if c.options.PreferLeader {
+			c.leaderMoveDelay = minRetryBackoff
+		} else if condition == conditionLeader && plan.isAtLeader {
+			c.leaderMoveDelay = min(leaderMoveDelayFactor*c.leaderMoveDelay, maxMoveDelay)
+		}
+		plan.setCondition(condition, frame == current.firstReply, c.leaderMoveDelay)
 	}
+	plan.isAtLeader = frame.Leader == frame.Node
 	isPostponed := func() bool { return c.importCount > 0 && condition != conditionLeaderless }
 	if c.search != nil || !plan.isMoveDue() || isPostponed() {
 		return
@@ -124,6 +138,7 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 			return true
 		}
 		expected := &nerovav1.MultiplexResponse{Node: name, Leader: frame.Leader, SlowNodes: frame.SlowNodes}
+		expected.LeaderHasCapacity = frame.LeaderHasCapacity
 		if index == current.nodeIndex {
 			return condition < conditionSlow || !c.mayBeLoadBalancer(current)
 		}

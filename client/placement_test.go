@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +42,7 @@ func TestClientStaysThroughAnElectionAndLeavesAFaultyNode(t *testing.T) {
 		ledgerClient, err := client.New(profile, client.Options{}) // Its pings bring the reports.
 		require.NoError(t, err)
 		defer ledgerClient.Close()
-		startPuts(t, ledgerClient, "a")
+		ledgerClient.Start(t.Context(), client.Put("a", make([]byte, 100<<10))) // It is too large to be repeated.
 		current, other := receive(t, nodes[0].frames).node, nodes[0]
 		if other == current {
 			other = nodes[1]
@@ -117,4 +119,37 @@ func TestClientLeavesANodeThatRefusesItsWrites(t *testing.T) {
 	}
 	frame.commit("")
 	requireCommitted(t, future, "a")
+}
+
+func TestWriterUsesTheLeaderOnlyWhileThatHasCapacity(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0", "node0", "node0")
+	nodes[1].frames, nodes[2].frames = nodes[0].frames, nodes[0].frames
+	ledgerClient, index := newClient(t, profile, client.Options{}), 0
+	writeUntil := func(isOnLeader bool) (writeCount int) {
+		for _, node := range nodes {
+			node.report.Store(&nerovav1.MultiplexResponse{Node: node.name, Leader: "node0", LeaderHasCapacity: isOnLeader})
+		}
+		for deadline := time.Now().Add(testTimeout); ; writeCount++ {
+			require.True(t, time.Now().Before(deadline))
+			// A client leaves a busy leader at once only after many transactions.
+			transactions := slices.Repeat([]*nerovav1.Transaction{client.Put("a", nil)}, 100)
+			results := make(chan error, 1)
+			require.NoError(t, ledgerClient.SubmitAsync(client.NewRequestID(), transactions,
+				func(_ *nerovav1.SubmitResponse, err error) { results <- err }))
+			frame := receive(t, nodes[0].frames)
+			if index > 0 {
+				require.Equal(t, fmt.Sprint("carrier1:", index), frame.MinimumPosition, "reads include the last write")
+			}
+			index++
+			frame.commit(fmt.Sprint("carrier1:", index))
+			require.NoError(t, receive(t, results))
+			if isOnLeader == (frame.node == nodes[0]) {
+				return writeCount
+			}
+		}
+	}
+	writeUntil(false)
+	require.Greater(t, writeUntil(true), 0)
+	require.GreaterOrEqual(t, index, 32, "a few writes repay no handshake")
+	writeUntil(false)
 }

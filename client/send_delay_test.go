@@ -12,7 +12,7 @@ import (
 func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
 	current := &connection{wakeup: make(chan struct{}, 1), commitLatency: slowCommitFactor * time.Hour}
 	c := &Client{options: Options{BatchInterval: time.Hour}, calls: map[uint64]*call{}}
-	c.connection = current
+	c.connection, c.profile = current, &Profile{}
 	sendCall := func(kind laneKind) uint64 {
 		c.addCallLocked(newSubmitCall("id", kind, nil, 1))
 		c.hasUnsent, current.lastSendTime = true, time.Time{}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	// A node is near if its round trip is within nearMargin of the lowest one, plus a quarter of that.
 	nearMargin       = 2 * time.Millisecond
 	maxTopologyCount = 256
+	// standbyDialsPerSecond keeps the Clients of an overloaded process, whose calls are all late, from adding handshakes.
+	standbyDialsPerSecond = 10
 )
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -25,8 +29,9 @@ type dialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // topology is what the Clients of one process know about a list of nodes. Sharing it keeps thousands of
 // them from probing each node, and from connecting to the leader only to leave it.
 type topology struct {
-	nodes      []Node
-	leaderName atomic.Pointer[string]
+	nodes        []Node
+	leaderName   atomic.Pointer[string]
+	standbyDials *rate.Limiter
 
 	// mutex is held during a probe.
 	mutex         sync.Mutex
@@ -54,6 +59,7 @@ func getTopology(nodes []Node) *topology {
 		}
 	}
 	added := &topology{nodes: slices.Clone(nodes), roundTrips: make([]roundTrip, len(nodes))}
+	added.standbyDials = rate.NewLimiter(standbyDialsPerSecond, standbyDialsPerSecond)
 	topologies.known = append(topologies.known[max(0, len(topologies.known)-maxTopologyCount):], added)
 	return added
 }

@@ -18,7 +18,7 @@ func (n *node) openLeadership() {
 	n.leadership = leadership.NewMonitor(leadership.MonitorOptions{
 		Config: n.Config, Service: n.service, Log: n.log, Mesh: n.mesh, Link: n.link, GetAgent: n.agent.Load,
 		ReachesRelays: n.router.ReachesRelays, RecordUtilization: n.pipeline.GetMeter().RecordUtilization,
-		IsDiskFull: n.disks.IsOwnDiskFull, Logger: n.Logger,
+		CountClients: func() int { return n.server.CountConnections() }, IsDiskFull: n.disks.IsOwnDiskFull, Logger: n.Logger,
 	})
 }
 

@@ -38,7 +38,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.Config.Company, NodeName: n.Config.Name, Tokens: tokens,
 		TLSConfig: credentials.NewClientListenerConfig(), Budget: n.Budget,
-		ListSlowNodes: n.listAvoidedNodes, DialNode: n.mesh.DialStream,
+		ListSlowNodes: n.listAvoidedNodes, HasLeaderCapacity: n.log.HasLeaderCapacity, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
 		ObserveRefusal: metrics.ObserveRefusal,
 		Logger:         n.Logger, AccessLog: n.accessLog,

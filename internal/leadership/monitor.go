@@ -26,6 +26,10 @@ const (
 	conditionsPerLoadSample, participantConditionsPerLoadSample = 2, 8
 	// minAvailableCores is what the scheduler grants a process on processors that others keep busy.
 	minAvailableCores = 0.1
+	// maxLeaderClientCount bounds the handshakes after the failure of a leader that has attracted clients.
+	maxLeaderClientCount = 256
+	// loadWeight is the number of samples that the load mostly reflects.
+	loadWeight = 4
 	// writeRateWeight is the number of samples that the write rate mostly reflects.
 	writeRateWeight = 10
 )
@@ -43,8 +47,10 @@ type MonitorOptions struct {
 	ReachesRelays func() bool
 	// RecordUtilization takes each sample of the busy fraction of the node's processors.
 	RecordUtilization func(float64)
-	IsDiskFull        func() bool
-	Logger            *slog.Logger
+	// CountClients returns the number of the clients' connections.
+	CountClients func() int
+	IsDiskFull   func() bool
+	Logger       *slog.Logger
 }
 
 // Monitor measures how fit the node is to lead, and hands the leadership over when the node stops.
@@ -73,7 +79,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 	var meter tuning.LoadMeter
 	var probes largeProbeSchedule
 	var submittedCount uint64
-	var writeRate float64
+	var writeRate, usedFraction float64
 	var unlisted unlistedLeaderDetector
 	var leaderLinks leaderLinkDetector
 	for count := 0; timing.WaitForTick(ctx, conditionInterval); count++ {
@@ -86,12 +92,14 @@ func (m *Monitor) Run(ctx context.Context) error {
 			m.RecordUtilization(load.Utilization)
 			condition.UsedMillicores = uint64(1000 * load.UsedCores)
 			condition.AvailableMillicores = uint64(1000 * max(load.AvailableCores, minAvailableCores))
+			usedFraction = timing.UpdateAverage(usedFraction, load.UsedCores/max(load.AvailableCores, minAvailableCores), loadWeight)
 			newCount := m.Service.GetSubmittedCount() - submittedCount
 			submittedCount += newCount
 			sample := float64(newCount) / (time.Duration(samplePeriod) * conditionInterval).Seconds()
 			writeRate = timing.UpdateAverage(writeRate, sample, writeRateWeight)
 			condition.WriteRate = uint64(writeRate)
 		}
+		condition.LoadPercent = uint64(100 * max(usedFraction, float64(m.CountClients())/maxLeaderClientCount))
 		condition.Defect = m.findDefect()
 		m.checkLeaderLinks(&leaderLinks, &condition)
 		if m.checkUnlistedLeader(&unlisted) {

@@ -4,7 +4,7 @@ import contextlib
 import json
 import ssl
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -19,14 +19,20 @@ from nerova import Client, Profile
 class Exchange(BaseHTTPRequestHandler):
     """One request. If it gets no answer, its connection is closed."""
 
+    node_name: str
+
     def read_body(self) -> bytes:
         return self.rfile.read(int(self.headers["Content-Length"]))
 
-    def send_json(self, status: int, body: object, position: str = "") -> None:
+    def send_json(
+        self, status: int, body: object, position: str = "", headers: Mapping[str, str] | None = None
+    ) -> None:
         data = json.dumps(body).encode() + b"\n"
         self.send_response(status)
         self.send_header("Content-Length", str(len(data)))
         self.send_header("nerova-position", position)
+        for name, value in (headers or {}).items():
+            self.send_header(name, value)
         self.end_headers()
         self.wfile.write(data)
 
@@ -48,21 +54,25 @@ def write_certificate(path: Path) -> None:
 
 @contextlib.contextmanager
 def open_fake_client(
-    directory: Path, handle_request: Callable[[Exchange], None], timeout_seconds: float = 60
+    directory: Path, handle_request: Callable[[Exchange], None], timeout_seconds: float = 60, node_count: int = 1
 ) -> Iterator[Client]:
-    """Yield the client of a node that passes each request to handle_request."""
+    """Yield the client of the nodes node0, node1..., which pass each request to handle_request. It starts at node0."""
     certificate_file = directory / "node.pem"
     write_certificate(certificate_file)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate_file)
-    handler_type = type("Handler", (Exchange,), {"do_GET": handle_request, "do_POST": handle_request})
-    with ThreadingHTTPServer(("127.0.0.1", 0), handler_type) as server:
-        server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        node_urls = [f"https://127.0.0.1:{server.server_port}"]
-        profile = Profile(node_urls=node_urls, ca_file=certificate_file, token="test", server_name="node")
-        try:
-            with Client(profile, timeout_seconds=timeout_seconds) as client:
-                yield client
-        finally:
-            server.shutdown()
+    with contextlib.ExitStack() as stack:
+        names = {}
+        for index in range(node_count):
+            members = {"do_GET": handle_request, "do_POST": handle_request, "node_name": f"node{index}"}
+            server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), type("Handler", (Exchange,), members)))
+            server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            stack.callback(server.shutdown)
+            names[f"https://127.0.0.1:{server.server_port}"] = f"node{index}"
+        profile = Profile(
+            node_urls=list(names), node_names=names, ca_file=certificate_file, token="test", server_name="node"
+        )
+        with Client(profile, timeout_seconds=timeout_seconds) as client:
+            client._transport._node_urls = list(names)
+            yield client

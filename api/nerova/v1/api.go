@@ -45,6 +45,13 @@ const (
 	MinimumPositionHeader = "nerova-minimum-position"
 )
 
+// PreferredNodeHeader is the HTTP header that names the leader while it has the capacity for more writing clients.
+// AvoidedNodesHeader lists, with commas, the nodes that are slow, read replicas, or the answering leader without it.
+const (
+	PreferredNodeHeader = "nerova-preferred-node"
+	AvoidedNodesHeader  = "nerova-avoided-nodes"
+)
+
 // RetryHeader is the gRPC metadata key and HTTP header of an ImportResponse whose node became unavailable after it
 // had written. Another node can complete the import.
 const RetryHeader = "retry-after"

@@ -564,9 +564,11 @@ type MultiplexResponse struct {
 	// The read replicas, and the nodes that are much slower than the company's others now. Clients should use another.
 	SlowNodes []string `protobuf:"bytes,5,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// The node is overloaded, and asks the client to start no call for this long. It refuses calls if that does not help.
-	PauseMs       uint32 `protobuf:"varint,6,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PauseMs uint32 `protobuf:"varint,6,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	// The leader has spare capacity, so a client that keeps writing should use it, which saves a round trip between nodes.
+	LeaderHasCapacity bool `protobuf:"varint,7,opt,name=leader_has_capacity,json=leaderHasCapacity,proto3" json:"leader_has_capacity,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MultiplexResponse) Reset() {
@@ -639,6 +641,13 @@ func (x *MultiplexResponse) GetPauseMs() uint32 {
 		return x.PauseMs
 	}
 	return 0
+}
+
+func (x *MultiplexResponse) GetLeaderHasCapacity() bool {
+	if x != nil {
+		return x.LeaderHasCapacity
+	}
+	return false
 }
 
 type Reply struct {
@@ -941,7 +950,7 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"get_record\x18\x03 \x01(\v2\x1b.nerova.v1.GetRecordRequestH\x00R\tgetRecord\x12E\n" +
 	"\rget_container\x18\x04 \x01(\v2\x1e.nerova.v1.GetContainerRequestH\x00R\fgetContainerB\t\n" +
-	"\arequest\"\xc1\x01\n" +
+	"\arequest\"\xf1\x01\n" +
 	"\x11MultiplexResponse\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.nerova.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x12\n" +
@@ -949,7 +958,8 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x1d\n" +
 	"\n" +
 	"slow_nodes\x18\x05 \x03(\tR\tslowNodes\x12\x19\n" +
-	"\bpause_ms\x18\x06 \x01(\rR\apauseMs\"\xe5\x01\n" +
+	"\bpause_ms\x18\x06 \x01(\rR\apauseMs\x12.\n" +
+	"\x13leader_has_capacity\x18\a \x01(\bR\x11leaderHasCapacity\"\xe5\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06submit\x18\x02 \x01(\v2\x19.nerova.v1.SubmitResponseH\x00R\x06submit\x12+\n" +

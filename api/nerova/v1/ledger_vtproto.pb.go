@@ -551,6 +551,16 @@ func (m *MultiplexResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderHasCapacity {
+		i--
+		if m.LeaderHasCapacity {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PauseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseMs))
 		i--
@@ -1097,6 +1107,9 @@ func (m *MultiplexResponse) SizeVT() (n int) {
 	}
 	if m.PauseMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseMs))
+	}
+	if m.LeaderHasCapacity {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2625,6 +2638,26 @@ func (m *MultiplexResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderHasCapacity", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeaderHasCapacity = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,11 +19,12 @@ const changePollInterval = 10 * time.Millisecond
 // handled on the caller's goroutine; Run adds goroutines for syncs, one for
 // the state machine and one for status changes.
 type Log struct {
-	network          Network
-	onStatusChange   func(Status)
-	observeDiskWrite func(time.Duration)
-	confirmedIndex   atomic.Uint64
-	slowNodes        atomic.Pointer[[]string]
+	network           Network
+	onStatusChange    func(Status)
+	observeDiskWrite  func(time.Duration)
+	confirmedIndex    atomic.Uint64
+	slowNodes         atomic.Pointer[[]string]
+	hasLeaderCapacity atomic.Bool
 	// writeSignal has the capacity maxDueWriteCount, and the others 1.
 	writeSignal, applySignal, statusSignal chan struct{}
 	// stopped is closed when the core has failed or was closed.
@@ -230,6 +231,9 @@ func (l *Log) ListSlowNodes() []string {
 	return nil
 }
 
+// HasLeaderCapacity reports whether this node's clients should write to the leader. It takes no lock.
+func (l *Log) HasLeaderCapacity() bool { return l.hasLeaderCapacity.Load() }
+
 // GetConfirmedIndex is Core.GetConfirmedIndex. It takes no lock.
 func (l *Log) GetConfirmedIndex() uint64 { return l.confirmedIndex.Load() }
 
@@ -409,6 +413,7 @@ func (l *Log) handleTimer() {
 	defer l.unlockAfterStep()
 	l.timerDeadline = time.Time{}
 	l.core.Tick()
+	l.hasLeaderCapacity.Store(l.core.monitor.HasSpareCapacity(l.core.now, l.core.getLeaderName()))
 	if !slices.Equal(l.core.slowNodes, l.ListSlowNodes()) {
 		l.slowNodes.Store(new(l.core.slowNodes))
 	}

@@ -332,7 +332,7 @@ func (m *placementReport) visitFields(c *fieldCoder) {
 	c.visitDurations(&m.SyncDelay, &m.ResponseDelay, &m.PeakDelay, &m.TimerDelay)
 	c.visitEnum((*uint8)(&m.Defect), uint8(placement.DefectStopping))
 	c.visitBools(&m.IsPreferred, &m.HasMissingLink, &m.HasPenalty, &m.RequestsLargeProbes)
-	c.visitUints(&m.WriteRate, &m.UsedMillicores, &m.AvailableMillicores, &m.FaultCount)
+	c.visitUints(&m.WriteRate, &m.UsedMillicores, &m.AvailableMillicores, &m.LoadPercent, &m.FaultCount)
 	visitLength(c, &m.Routes, consortium.MaxMemberCount)
 	for i := range m.Routes {
 		c.visitDurations(&m.Routes[i].RoundTrip, &m.Routes[i].Limit)

@@ -51,7 +51,7 @@ var sampleMessages = []message{
 			PeakDelay: 11, HasPenalty: true,
 			Condition: placement.Condition{
 				Defect: placement.DefectCutOff, IsPreferred: true, HasMissingLink: true, RequestsLargeProbes: true,
-				WriteRate: 8, UsedMillicores: 7, AvailableMillicores: 12, FaultCount: 1,
+				WriteRate: 8, UsedMillicores: 7, AvailableMillicores: 12, FaultCount: 1, LoadPercent: 15,
 				Routes: []placement.Route{{RoundTrip: 13, Limit: 14}},
 			},
 			RoundTrips: []placement.RoundTrip{{Node: "b", Duration: 9}},

@@ -367,12 +367,8 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 	storage, _ := resultStorages.Get().(*resultStorage)
 	defer resultStorages.Put(storage)
 	defer storage.reset() // Send has encoded the frame when it returns.
-	options := &m.api.options
-	frame := &nerovav1.MultiplexResponse{Position: position, Node: options.NodeName, Leader: options.GetLeader()}
-	frame.PauseMs = m.pauseMilliseconds.Swap(0)
-	if options.ListSlowNodes != nil {
-		frame.SlowNodes = options.ListSlowNodes()
-	}
+	frame := m.api.describeNodes()
+	frame.Position, frame.PauseMs = position, m.pauseMilliseconds.Swap(0)
 	var encodedReplies mem.BufferSlice
 	reservations := make([]*admission.Reservation, len(replies))
 	for index, queued := range replies {

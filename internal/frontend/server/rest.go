@@ -89,7 +89,7 @@ func (s *Server) addHTTPRoutes() error {
 	if err := nerovav1.RegisterLedgerHandlerServer(context.Background(), gateway, s.api); err != nil {
 		return err
 	}
-	s.gateway = s.authenticateRequest(limitMemory(checkParameters(gateway)))
+	s.gateway = s.authenticateRequest(s.api.addNodeHeaders(limitMemory(checkParameters(gateway))))
 	s.httpRoutes.Handle("/v1/", s.gateway)
 	// The gateway cannot call a streaming method in the same process.
 	s.httpRoutes.Handle("GET /v1/watch", s.authenticateRequest(checkParameters(http.HandlerFunc(s.serveWatch))))

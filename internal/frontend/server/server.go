@@ -90,6 +90,8 @@ type Options struct {
 	GetLeader func() string
 	// ListSlowNodes returns the nodes that clients should leave. It may be nil, and must be cheap too.
 	ListSlowNodes func() []string
+	// HasLeaderCapacity reports whether clients should write to the leader. It may be nil, and must be cheap too.
+	HasLeaderCapacity func() bool
 	// DialNode opens a stream of service to another node of the company.
 	DialNode func(ctx context.Context, node, service string) (net.Conn, error)
 	// WaitForCatchUp reports whether, within timeout, the company log has every shared entry that the company

@@ -1,13 +1,14 @@
 """HTTP requests to a company's nodes, with retries, failover and monotonic reads."""
 
 import dataclasses
+import math
 import os
 import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping
-from concurrent.futures import Future, wait
+from collections.abc import Callable, Hashable, Mapping
+from concurrent.futures import wait
 from typing import TypeVar
 from urllib.parse import quote, urlencode
 
@@ -16,6 +17,7 @@ from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
 from nerova._abortable import AbortableRequest
 from nerova._codec import decode_message, encode_value
+from nerova._hedging import RepeatPolicy, select_attempt, start_request
 from nerova.document import parse_json
 from nerova.errors import NerovaError, NotFoundError, StatusCode, StatusError
 from nerova.messages import Error
@@ -40,6 +42,13 @@ _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
 _MAX_IDLE_CONNECTION_COUNT = 32
 _PROBE_INTERVAL_SECONDS = 0.5
+# A larger request may be late for its upload.
+_MAX_REPEATED_BYTES = 64 << 10
+# After this many writes, which repay a handshake, the client moves to a leader with spare capacity.
+_MIN_LEADER_WRITE_COUNT = 32
+# For this long, no advice leads back to a node that has failed. The time between two advised moves doubles up to it.
+_MAX_MOVE_SECONDS = 60.0
+_MIN_MOVE_SECONDS = 0.5
 
 
 class UnknownOutcomeError(NerovaError):
@@ -98,7 +107,10 @@ def _is_unsent(error: HTTPError) -> bool:
 
 
 class Transport:
-    """Stays with one node, chosen at random, until an attempt there fails. It is thread-safe and fork-safe."""
+    """Stays with one node until an attempt there fails or is late, or the node names a better one.
+
+    It is thread-safe and fork-safe.
+    """
 
     def __init__(self, source: ProfileSource, timeout_seconds: float) -> None:
         self._source = source
@@ -112,6 +124,11 @@ class Transport:
         self._private_position = ""
         # The last shared entry that a feed has returned, unless _private_position is known to cover it.
         self._shared_position = ""
+        self._repeats = RepeatPolicy()
+        self._write_count = 0
+        self._failure_times: dict[str, float] = {}
+        self._move_time = -math.inf
+        self._move_seconds = _MIN_MOVE_SECONDS
 
     def close(self) -> None:
         with self._get_lock():
@@ -160,8 +177,36 @@ class Transport:
         with self._get_lock():
             if self._node_urls[0] == node_url:
                 self._node_urls = [*self._node_urls[1:], node_url]
+            self._failure_times[node_url] = time.monotonic()
             if not keeps_connections:
                 self._pools.pop(node_url, None)
+
+    def _follow_advice(self, attempt: Attempt, headers: Mapping[str, str]) -> None:
+        """Move to the leader while it has spare capacity, and away from a slow node or a busy leader."""
+        names = attempt.profile.node_names
+        preferred = headers.get("nerova-preferred-node", "") if self._write_count >= _MIN_LEADER_WRITE_COUNT else ""
+        avoided = headers.get("nerova-avoided-nodes", "").split(",")
+        name = names.get(attempt.node_url)
+        if name is None or name == preferred or not (preferred or name in avoided):
+            return
+        with self._get_lock():
+            now = time.monotonic()
+            if self._node_urls[0] != attempt.node_url or now < self._move_time + self._move_seconds:
+                return
+            usable = [
+                url
+                for url in self._node_urls[1:]
+                if url in names
+                and names[url] not in avoided
+                and now > self._failure_times.get(url, -math.inf) + _MAX_MOVE_SECONDS
+            ]
+            if better := [url for url in usable if names[url] == preferred] or (usable if name in avoided else []):
+                self._node_urls = [better[0], *(url for url in self._node_urls if url != better[0])]
+                is_recurring = now < self._move_time + 2 * _MAX_MOVE_SECONDS
+                self._move_seconds = (
+                    min(2 * self._move_seconds, _MAX_MOVE_SECONDS) if is_recurring else _MIN_MOVE_SECONDS
+                )
+                self._move_time = now
 
     def observe_position(self, position: str) -> None:
         """Make later reads include the private or shared entry at position."""
@@ -254,9 +299,36 @@ class Transport:
         With stream_timeout_seconds, the caller reads the response body, and each read has that timeout.
         """
         if body is not None:
+            self._write_count += 1
             return self._send_http(attempt, target, body)
         self._resolve_shared_position(attempt)
         return self._send_http(attempt, target, None, self._private_position, stream_timeout_seconds)
+
+    def send_repeatable_request(
+        self, attempt: Attempt, kind: Hashable, target: str, body: bytes | None = None
+    ) -> urllib3.BaseHTTPResponse:
+        """Do send_request, and repeat it at the next node if it takes much longer than most requests of kind."""
+        other_urls = [url for url in self._node_urls if url != attempt.node_url]
+        if not other_urls or len(body or b"") > _MAX_REPEATED_BYTES:
+            return self.send_request(attempt, target, body)
+        with self._get_lock():
+            late_seconds = self._repeats.begin_request(kind)
+        start_time = time.monotonic()
+        selected = first = start_request(lambda: self.send_request(attempt, target, body))
+        is_late = not wait([first], late_seconds).done
+        with self._get_lock():
+            self._repeats.record_latency(kind, time.monotonic() - start_time)
+            is_repeated = is_late and self._repeats.take_repetition()
+        if is_repeated:
+            repetition = dataclasses.replace(attempt, node_url=other_urls[0])
+            selected, is_first_slow = select_attempt(
+                first,
+                start_request(lambda: self.send_request(repetition, target, body)),
+                lambda error: body is None and isinstance(error, NotFoundError),
+            )
+            if is_first_slow:
+                self.leave_node(attempt.node_url)
+        return selected.result()
 
     def _resolve_shared_position(self, attempt: Attempt) -> None:
         """Observe a private position that covers the shared one, because a read's header has only one position."""
@@ -284,17 +356,9 @@ class Transport:
         """
         pool = self._get_pool(attempt.node_url, is_exclusive=True)
         request = AbortableRequest(pool)
-        future: Future[urllib3.BaseHTTPResponse] = Future()
-
-        def resolve_future() -> None:
-            try:
-                future.set_result(self._send_http(attempt, target, body, pool=pool, decision_id=decision_id))
-            except Exception as error:
-                future.set_exception(error)
-
         probe = dataclasses.replace(attempt, timeout_seconds=attempt.silence_seconds)
         try:
-            threading.Thread(target=resolve_future, name="nerova-request", daemon=True).start()
+            future = start_request(lambda: self._send_http(attempt, target, body, pool=pool, decision_id=decision_id))
             while not wait([future], _PROBE_INTERVAL_SECONDS).done:
                 probe_time = time.monotonic()
                 try:
@@ -338,6 +402,7 @@ class Transport:
             # An error has a position too: NOT_FOUND can show a deletion.
             if position := response.headers.get("nerova-position"):
                 self.observe_position(position)
+            self._follow_advice(attempt, response.headers)
             if response.status >= 300:
                 raise _parse_error(attempt, response)
         except HTTPError as error:

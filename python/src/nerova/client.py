@@ -159,13 +159,15 @@ class Client:
         fields = encode_value(request)
         pending_id = AtomicRequestID(request_id) if encoded.is_atomic else request_id
         is_admitted = False
+        # Requests that start with the same operation have a similar latency.
+        operation_prefix = b"".join(encoded.texts[:1]).partition(b":")[0]
 
         def run_attempt(attempt: Attempt) -> messages.SubmitResponse:
             nonlocal is_admitted
             timeout_ms = min(math.ceil(1000 * attempt.timeout_seconds * _NODE_WAIT_FRACTION), _MAX_NODE_WAIT_MS)
             header = format_json({**fields, "timeout_ms": timeout_ms}).encode()
             body = b'%s,"transactions":[%s]}' % (header[:-1], b",".join(encoded.texts))
-            data = self._transport.send_request(attempt, "/v1/submit", body).data
+            data = self._transport.send_repeatable_request(attempt, operation_prefix, "/v1/submit", body).data
             response = decode_message(messages.SubmitResponse, parse_json(data))
             _check_subject("request_id", response.request_id, request_id)
             if response.status == "PENDING":
@@ -267,7 +269,11 @@ class Client:
                 sleep(_POLL_DELAY_SECONDS)
 
     def get_container(self, container: str, **consistency: Unpack[Consistency]) -> messages.Container:
-        return self._read_message(messages.Container, f"containers/{_quote_segment(container)}", **consistency)
+        target = format_target(f"containers/{_quote_segment(container)}", consistency)
+        response = self._transport.read_with_failover(
+            lambda attempt: self._transport.send_repeatable_request(attempt, "containers", target)
+        )
+        return decode_message(messages.Container, parse_json(response.data))
 
     def get_holder(
         self, container: str, time: datetime, *, by_commit_time: bool = False, **consistency: Unpack[Consistency]
@@ -368,7 +374,8 @@ class Client:
         target = format_target(f"{collection}/{_quote_segment(subject)}", consistency)
 
         def run_attempt(attempt: Attempt) -> Message:
-            message = decode_message(message_type, parse_json(self._transport.send_request(attempt, target).data))
+            response = self._transport.send_repeatable_request(attempt, collection, target)
+            message = decode_message(message_type, parse_json(response.data))
             _check_subject(field_name, getattr(message, field_name), subject)
             return message
 

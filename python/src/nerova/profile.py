@@ -6,7 +6,7 @@ import os
 import ssl
 import time
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +30,8 @@ class Profile:
     token: str = dataclasses.field(default="", repr=False)
     # A client certificate with its key.
     certificate_file: Path | None = None
+    # The name of the node at each URL. Without it, the client cannot follow a node's advice to use another.
+    node_names: Mapping[str, str] = dataclasses.field(default_factory=dict, hash=False)
 
     def __post_init__(self) -> None:
         if not self.node_urls or not all(url.startswith("https://") for url in self.node_urls):
@@ -114,8 +116,10 @@ def load_profile(path: str | os.PathLike[str]) -> Profile:
         token = table.get("token", "")
         if not token and table.get("token_file"):
             token = _read_text(directory / table["token_file"])
+        named_urls = [(node["http_url"].rstrip("/"), node.get("name", "")) for node in nodes if node.get("http_url")]
         return Profile(
-            node_urls=[node["http_url"].rstrip("/") for node in nodes if node.get("http_url")],
+            node_urls=[url for url, _ in named_urls],
+            node_names={url: name for url, name in named_urls if name},
             ca_file=directory / table["ca_file"] if table.get("ca_file") else None,
             server_name=table.get("server_name", ""),
             company=table.get("company", ""),

@@ -70,6 +70,8 @@ type Condition struct {
 	HasMissingLink bool
 	// UsedMillicores is the processor time that the node takes, and AvailableMillicores what it could get.
 	UsedMillicores, AvailableMillicores uint64
+	// LoadPercent is the used part of the processors or of the client connections that a leader should have.
+	LoadPercent uint64
 	// Routes has an element for each other voting company, and FaultCount of those may be faulty.
 	Routes     []Route
 	FaultCount uint64

@@ -53,3 +53,15 @@ func (m *Monitor) UpdateSlowNodes(now time.Time) (names []string) {
 	m.slowNodes = updated
 	return append(names, m.readReplicas...)
 }
+
+// A leader attracts clients below attractingLoadPercent, and keeps them below retainingLoadPercent.
+const attractingLoadPercent, retainingLoadPercent = 30, 60
+
+// HasSpareCapacity reports whether this node's clients should write to the named leader, which may be this node.
+func (m *Monitor) HasSpareCapacity(now time.Time, leader string) bool {
+	report, limit := m.findReport(now, leader), uint64(attractingLoadPercent)
+	if leader == m.name {
+		limit = retainingLoadPercent
+	}
+	return report != nil && report.LoadPercent < limit && !m.slowNodes[leader].isListed
+}
