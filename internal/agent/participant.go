@@ -93,6 +93,7 @@ func (p *participant) step() {
 	p.subscription.subscribe(p.sender.getAwaitedNumber())
 	p.batchInterval = p.sender.getBatchInterval()
 	p.lag.updateLag(p.now, p.weaver.applied.Slot, p.findCertifiedSlot())
+	p.checkLateAnswers()
 	p.selectConnections()
 	p.scheduleStep(p.restartAt)
 }
@@ -146,7 +147,8 @@ func (p *participant) completeStatus(status *Status) {
 	status.Proposer, status.PendingBatchCount = "", len(p.sender.outbox)
 	status.Timeout, status.QuotaDebt = p.relays.getTimeout(), p.sender.getQuotaDebt()
 	for _, voter := range p.group.others {
-		status.Companies[voter.index].IsReachabilityUnknown = p.connections.isReachabilityUnknown(voter)
+		status.Companies[voter.index].IsReachabilityUnknown = p.connections.isReachabilityUnknown(voter) ||
+			voter.isConnected && !voter.answersPolls(p.now) && p.lag.isLinkSuspected(p.now)
 	}
 	if p.abandonedIndex == 0 {
 		status.IdleAt = p.getConfirmedIdleTime()
@@ -155,15 +157,10 @@ func (p *participant) completeStatus(status *Status) {
 }
 
 func (p *participant) describeStall(status *Status) string {
-	disconnectedCount := 0
 	var unreachable []string
-	for index, company := range status.Companies {
-		if !company.IsUnreachable() {
-			continue
-		}
-		unreachable = append(unreachable, company.Name)
-		if !p.group.members[index].isConnected {
-			disconnectedCount++
+	for _, company := range status.Companies {
+		if company.IsUnreachable() {
+			unreachable = append(unreachable, company.Name)
 		}
 	}
 	switch {
@@ -173,9 +170,6 @@ func (p *participant) describeStall(status *Status) string {
 		return "this node does not have the company's current signing key"
 	case p.log.getWaitTime(p.now) > stallThreshold:
 		return logStallCause
-	case len(unreachable) > p.config.FaultCount && disconnectedCount <= p.config.FaultCount:
-		return fmt.Sprintf("%d of the %d voters are unreachable: %s; or this company's link is too slow for the load",
-			len(unreachable), len(status.Companies), strings.Join(unreachable, ", "))
 	case len(unreachable) > p.config.FaultCount:
 		return fmt.Sprintf("%d of the %d voters are unreachable: %s",
 			len(unreachable), len(status.Companies), strings.Join(unreachable, ", "))
@@ -183,6 +177,9 @@ func (p *participant) describeStall(status *Status) string {
 		return fmt.Sprintf("this company is catching up on %d shared entries", status.MissingEntryCount)
 	case p.lag.isLagging:
 		return fmt.Sprintf("this company is catching up, and is over %s behind the voters", maxParticipantLag)
+	case p.lag.isLinkSuspected(p.now):
+		return fmt.Sprintf("over %d of the %d voters answer late; unless they are failing, this company's link is too slow "+
+			"for the load", p.config.FaultCount, len(status.Companies))
 	}
 	return p.sender.describeBacklog()
 }

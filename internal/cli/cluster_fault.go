@@ -46,7 +46,7 @@ func newClusterFaultCommand(flags *clusterFlags) *cobra.Command {
 				return localCluster.SetDiskFull(ctx, true, nodes...)
 			}),
 		newSlowDiskCommand(flags), newPartitionCommand(flags), newDelayCommand(flags), newBandwidthCommand(flags),
-		newByzantineCommand(flags), newClearCommand(flags))
+		newStarveCommand(flags), newByzantineCommand(flags), newClearCommand(flags))
 	command.Long = "Injects or clears a fault. A TARGET is \"all\", a company (carrier1), a node (carrier1-node2),\n" +
 		"carrier1/leader or carrier1/follower. Faults add up, and outlast a restart of the node until \"clear\".\n" +
 		"\"nerova cluster up\" restarts the nodes that a fault has stopped."
@@ -102,6 +102,17 @@ func newSlowDiskCommand(flags *clusterFlags) *cobra.Command {
 			return localCluster.SetDiskDelay(ctx, delay, nodes...)
 		})
 	command.Flags().DurationVar(&delay, "delay", 100*time.Millisecond, "time added to each sync")
+	return command
+}
+
+func newStarveCommand(flags *clusterFlags) *cobra.Command {
+	var pause, run time.Duration
+	command := flags.newFaultCommand("starve", "Keep the nodes from their processors, as a quota or a hypervisor does",
+		func(localCluster *cluster.Cluster, ctx context.Context, nodes ...*cluster.Node) error {
+			return localCluster.Starve(ctx, pause, run, nodes...)
+		})
+	command.Flags().DurationVar(&pause, "pause", 90*time.Millisecond, "time for which the process is stopped")
+	command.Flags().DurationVar(&run, "run", 10*time.Millisecond, "time for which it runs between two pauses")
 	return command
 }
 

@@ -68,3 +68,23 @@ func TestBackupRestoredOnOneNodeErasesNothing(t *testing.T) {
 	_, err := sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "after"})
 	require.NoError(t, err)
 }
+
+func TestStarvedLeaderIsReplacedAndResumesWhenTheFaultEnds(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useDefaultConfig)
+	company := c.Companies[0]
+	starved := c.findRole(company, "leader")
+	clustertest.RunCommand(t, c.Cluster, "cluster", "fault", "starve", starved.Name, "--dir", c.Directory,
+		"--pause", "300ms", "--run", "50ms")
+	require.Eventually(t, func() bool { return c.findRole(company, "leader") != starved }, recoveryTimeout, pollInterval)
+	c.commit(c.connect(company.Profile), client.Put("key", nil))
+	require.NoError(t, c.ClearFaults(c.newContext(), starved))
+	require.Eventually(t, func() bool { return !strings.Contains(c.runAs(company, "status"), "clients avoid") },
+		recoveryTimeout, pollInterval)
+}
+
+func TestLeaderWithASlowRouteToTheOtherCompaniesIsReplaced(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 3}, useDefaultConfig)
+	slow := c.findRole(c.Companies[1], "leader")
+	require.NoError(t, c.SetDelay(c.newContext(), []*cluster.Node{slow}, c.Companies[0].Nodes, 300*time.Millisecond))
+	c.waitForLogMessage(slow, "delays votes by its route to other companies")
+}

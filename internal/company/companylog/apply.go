@@ -54,7 +54,20 @@ func (c *Core) isServing() bool {
 	return c.isReady() && !c.hasOutdatedState() && !c.repair.isActive() && !c.election.isUnheard()
 }
 
-func (c *Core) hasOutdatedState() bool { return c.isRestoring() || c.applies.isLagging }
+func (c *Core) hasOutdatedState() bool { return c.isRestoring() || c.isLagging() }
+
+func (c *Core) isLagging() bool { return c.applies.isLagging || c.applies.isLeaderLate }
+
+// checkFollowerLag does not rely on the leader alone, whose heartbeats wait behind its entries on a slow link. The link
+// to a read replica may be its only one, and no commit depends on it, so its delay suffices.
+func (c *Core) checkFollowerLag() {
+	leader := c.election.leader
+	c.applies.isLeaderLate = c.saved.configuration.isReadReplica(c.options.NodeName) &&
+		c.monitor.GetReportAge(leader) > c.applies.lagTimeout
+	if leader != "" {
+		c.compareAppliedIndex(max(c.applies.leaderAppliedIndex, c.monitor.GetHighestAppliedIndex(c.now, c.saved.Term)))
+	}
+}
 
 func (c *Core) compareAppliedIndex(otherIndex uint64) {
 	wasServing := c.isServing()

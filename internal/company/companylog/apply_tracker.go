@@ -12,6 +12,10 @@ type applyTracker struct {
 	isRunning                  bool
 	// announcedIndex is the commit index in the last heartbeat from a leader.
 	announcedIndex uint64
+	// leaderAppliedIndex is the applied index in the last heartbeat of a round.
+	leaderAppliedIndex uint64
+	// isLeaderLate reports that a read replica receives its leader's messages more than lagTimeout late.
+	isLeaderLate bool
 	// restoreTime is the earliest time for the next attempt after a failed Restore.
 	restoreTime         time.Time
 	restoreFailureCount int

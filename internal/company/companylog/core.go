@@ -279,6 +279,7 @@ func (c *Core) finishInterval() {
 		c.finishLeaderInterval()
 	} else {
 		c.checkAwaitedNodes()
+		c.checkFollowerLag()
 	}
 }
 

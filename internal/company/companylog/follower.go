@@ -29,7 +29,8 @@ func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 	c.applies.replicatedIndex, c.applies.announcedIndex = m.trimIndex, m.commit.index
 	if m.round != 0 {
 		c.election.recordUnheard(m.isUnheard)
-		c.compareAppliedIndex(m.appliedIndex)
+		c.applies.leaderAppliedIndex = m.appliedIndex
+		c.checkFollowerLag()
 		if m.incarnation == c.incarnation {
 			c.isLogAccepted = true
 			c.checkStartupIndex()

@@ -333,6 +333,7 @@ func (m *placementReport) visitFields(c *fieldCoder) {
 	c.visitEnum((*uint8)(&m.Defect), uint8(placement.DefectStopping))
 	c.visitBools(&m.IsPreferred, &m.HasMissingLink, &m.HasPenalty, &m.RequestsLargeProbes)
 	c.visitUints(&m.WriteRate, &m.UsedMillicores, &m.AvailableMillicores, &m.LoadPercent, &m.FaultCount)
+	c.visitUints(&m.Term, &m.AppliedIndex)
 	visitLength(c, &m.Routes, consortium.MaxMemberCount)
 	for i := range m.Routes {
 		c.visitDurations(&m.Routes[i].RoundTrip, &m.Routes[i].Limit)

@@ -48,7 +48,7 @@ var sampleMessages = []message{
 	&placementReport{
 		placement.Report{
 			Timestamp: 1, Echo: 2, InboundDelay: 10, WallTime: -3, SyncDelay: 4, ResponseDelay: 5, TimerDelay: 6,
-			PeakDelay: 11, HasPenalty: true,
+			PeakDelay: 11, HasPenalty: true, Progress: placement.Progress{Term: 16, AppliedIndex: 17},
 			Condition: placement.Condition{
 				Defect: placement.DefectCutOff, IsPreferred: true, HasMissingLink: true, RequestsLargeProbes: true,
 				WriteRate: 8, UsedMillicores: 7, AvailableMillicores: 12, FaultCount: 1, LoadPercent: 15,

@@ -110,8 +110,8 @@ func (c *Core) getReason() string {
 		return "the leader does not receive this node's messages"
 	case c.isRestoring():
 		return "restoring the state from other nodes"
-	case c.applies.isLagging:
-		return "applying entries later than the other nodes; if this lasts, check its disk and CPU"
+	case c.isLagging():
+		return "applying entries later than the other nodes; if this lasts, check its disk, CPU and link to the leader"
 	case c.leadership != nil && !c.leadership.isEstablished && !c.hasQuorumWithBaseState():
 		return "waiting for a majority of the nodes to copy the ledger, so that no write depends on one disk"
 	case c.getLeaderName() == "":

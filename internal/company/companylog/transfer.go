@@ -39,7 +39,11 @@ func (c *Core) sendReports() {
 	if c.hasOutdatedState() {
 		defect = placement.DefectOutdatedState
 	}
-	for _, report := range c.monitor.BuildReports(c.now, c.options.GetWallTime(), defect) {
+	var progress placement.Progress
+	if c.isServing() {
+		progress = placement.Progress{Term: c.saved.Term, AppliedIndex: c.applies.appliedIndex}
+	}
+	for _, report := range c.monitor.BuildReports(c.now, c.options.GetWallTime(), defect, progress) {
 		c.sendMessage(report.Node, &placementReport{report.Report})
 	}
 }

@@ -1,6 +1,10 @@
 package console_test
 
 import (
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -83,4 +87,29 @@ func TestParticipantOnASlowLinkSaysThatItIsBehind(t *testing.T) {
 	require.NoError(t, testCluster.SetBandwidth(t.Context(), voter.Nodes, participant.Nodes, 10_000))
 	clustertest.Commit(t, clustertest.NewClient(t, voter), createRegistrations(4000, "Maas")...)
 	tab.waitUntil(`(id) => /link is too slow|behind the voters/.test(document.getElementById(id).innerText)`, "stall")
+}
+
+func TestFollowerBehindASlowLinkSaysThatItLags(t *testing.T) {
+	findBrowser(t)
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	company := testCluster.Companies[0]
+	slow, others := company.Nodes[0], company.Nodes[1:]
+	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", others[0].Name, "--profile", company.ProfileFile)
+	tab := signIn(t, company, "")
+	require.NoError(t, testCluster.SetBandwidth(t.Context(), []*cluster.Node{slow}, others, 10_000))
+	profile := *company.Profile
+	profile.Nodes = profile.Nodes[1:]
+	writer, err := client.New(&profile, client.Options{RequestTimeout: clustertest.Timeout})
+	require.NoError(t, err)
+	defer writer.Close()
+	for range 200 { // These take the slow link two minutes.
+		value := make([]byte, 4500)
+		_, _ = rand.Read(value) // It never fails.
+		clustertest.Commit(t, writer, client.Put("key", fmt.Appendf(nil, "%q", base64.StdEncoding.EncodeToString(value))))
+	}
+	tab.waitForText("#stall", "applying entries later than the other nodes")
+	readiness := clustertest.RequestHTTP(t, slow, "", "/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, readiness.StatusCode)
+	require.Contains(t, readiness.Body, "link to the leader")
 }

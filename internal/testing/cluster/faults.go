@@ -153,6 +153,16 @@ func (c *Cluster) SetDiskDelay(ctx context.Context, delay time.Duration, nodes .
 	return c.UpdateFaults(ctx, nodes, func(_ *Node, state *fault.State) { state.DiskDelay = delay })
 }
 
+// Starve keeps the nodes from their processors for pause after each run. The end of each pause also ends a Pause.
+func (c *Cluster) Starve(ctx context.Context, pause, run time.Duration, nodes ...*Node) error {
+	if pause < time.Millisecond || run < time.Millisecond {
+		return fmt.Errorf("pause is %s and run is %s, expected at least 1ms each", pause, run)
+	}
+	return c.UpdateFaults(ctx, nodes, func(_ *Node, state *fault.State) {
+		state.Starvation = fault.Starvation{Pause: pause, Run: run}
+	})
+}
+
 // SetDiskFull makes the nodes' writes fail with ENOSPC, or succeed again.
 func (c *Cluster) SetDiskFull(ctx context.Context, isFull bool, nodes ...*Node) error {
 	return c.UpdateFaults(ctx, nodes, func(_ *Node, state *fault.State) { state.IsDiskFull = isFull })

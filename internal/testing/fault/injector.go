@@ -7,9 +7,11 @@ import (
 	"os/signal"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // Injector holds the current faults of one node. It is safe for concurrent use.
@@ -35,9 +37,19 @@ func Start(ctx context.Context, configFile string, logger *slog.Logger) (*Inject
 	go func() {
 		defer signal.Stop(signals)
 		for {
+			starvation := injector.current.Load().Starvation
+			var runEnd <-chan time.Time
+			if starvation.Pause > 0 {
+				runEnd = time.After(starvation.Run)
+			}
 			select {
 			case <-ctx.Done():
 				return
+			case <-runEnd:
+				if err := stopProcess(starvation.Pause); err != nil {
+					logger.Error("pausing the process failed", "error", err)
+					timing.Sleep(ctx, time.Second)
+				}
 			case <-signals:
 				if err := injector.reloadState(); err != nil {
 					logger.Error("reloading injected faults failed", "error", err)

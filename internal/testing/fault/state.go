@@ -1,4 +1,4 @@
-// Package fault injects network, disk and Byzantine faults into a running node. A node uses it only when it is
+// Package fault injects network, disk, processor and Byzantine faults into a running node. A node uses it only when it is
 // started with --enable-fault-injection, and no network request reaches it.
 //
 // The faults of a node are in the file faults.json beside its configuration, so they outlast a restart or a wiped
@@ -51,9 +51,17 @@ type State struct {
 	SkipsActivation bool `json:"skips_activation,omitempty"`
 	// SyncDelay is added to each sync and each write with O_DSYNC. It models a cloud disk, so it is never cleared.
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
+	// Starvation stops the whole process repeatedly.
+	Starvation Starvation `json:"starvation,omitzero"`
 	// IsDiskFull makes writes fail with ENOSPC.
 	IsDiskFull bool      `json:"disk_full,omitempty"`
 	Byzantine  Byzantine `json:"byzantine,omitzero"`
+}
+
+// Starvation keeps a process from its processors for Pause after each Run. The zero value never does.
+type Starvation struct {
+	Pause time.Duration `json:"pause_ns"`
+	Run   time.Duration `json:"run_ns"`
 }
 
 // Byzantine describes how a node misbehaves toward other companies while it leads. The zero value is honest.

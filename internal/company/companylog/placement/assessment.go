@@ -63,8 +63,10 @@ func (m *Monitor) AssessNode(now time.Time, name string, voters []string) (Asses
 		}
 		roundTrips = append(roundTrips, roundTrip)
 		if voterReport := m.findReport(now, voter); voterReport != nil {
-			weightedSum += float64(voterReport.WriteRate) * float64(roundTrip)
-			totalRate += float64(voterReport.WriteRate)
+			if voterReport.Defect < DefectOutdatedState && !m.slowNodes[voter].isListed { // Otherwise its clients leave.
+				weightedSum += float64(voterReport.WriteRate) * float64(roundTrip)
+				totalRate += float64(voterReport.WriteRate)
+			}
 			if voter != name {
 				others = append(others, voterReport)
 			}

@@ -81,6 +81,9 @@ type Condition struct {
 	WriteRate uint64
 }
 
+// Progress is what a node has applied under the leader of Term. It is the zero value unless the node serves.
+type Progress struct{ Term, AppliedIndex uint64 }
+
 // RoundTrip is the lowest recent round-trip time to a node.
 type RoundTrip struct {
 	Node     string
@@ -97,6 +100,7 @@ type Report struct {
 	// WallTime is the sender's wall clock, since the Unix epoch.
 	WallTime time.Duration
 	Condition
+	Progress
 	// SyncDelay is the duration of a sync. ResponseDelay is how late the sender currently runs, or exchanges messages
 	// with a majority. PeakDelay is their highest sum in the last peakDelayWindow.
 	SyncDelay, ResponseDelay, PeakDelay time.Duration
@@ -211,10 +215,10 @@ type AddressedReport struct {
 }
 
 // BuildReports ends a measuring interval and returns a report for each peer. defect is added to the Condition.
-func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []AddressedReport {
+func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect, progress Progress) []AddressedReport {
 	m.own = Report{
 		Timestamp: now.Sub(m.origin), WallTime: time.Duration(wallTime.UnixNano()), Condition: m.condition,
-		SyncDelay: m.syncs.finishInterval(now), TimerDelay: m.timerDelay,
+		SyncDelay: m.syncs.finishInterval(now), TimerDelay: m.timerDelay, Progress: progress,
 	}
 	m.own.HasPenalty = now.Before(m.penalty.endTime)
 	var voters []*peer

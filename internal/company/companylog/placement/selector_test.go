@@ -42,7 +42,7 @@ func TestPenaltyOfAFormerLeaderIsLongerEachTime(t *testing.T) {
 	for _, expected := range []time.Duration{minPenaltyTime, 2 * minPenaltyTime, 4 * minPenaltyTime} {
 		monitor.RecordResignation(now, Decision{isForDelay: true})
 		start := now
-		for monitor.BuildReports(now, now, DefectNone)[0].HasPenalty {
+		for monitor.BuildReports(now, now, DefectNone, Progress{})[0].HasPenalty {
 			now = now.Add(time.Second)
 		}
 		require.Equal(t, expected, now.Sub(start))

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 )
@@ -21,6 +20,8 @@ const AllFaults = "all"
 const (
 	// A stuttering node is paused for stutterPause, and then runs for stutterRun.
 	stutterPause, stutterRun = 300 * time.Millisecond, 50 * time.Millisecond
+	// A starved node has a tenth of the time, as under a processor quota.
+	starvedPause, starvedRun = 90 * time.Millisecond, 10 * time.Millisecond
 	slowDiskDelay            = 50 * time.Millisecond
 	slowRouteDelay           = 150 * time.Millisecond
 	narrowRouteRate          = 50_000
@@ -81,7 +82,8 @@ func buildFaultKinds() map[string]faultKind {
 	}
 	for _, role := range []string{cluster.RoleLeader, cluster.RoleFollower} {
 		kinds[role+"-kill"] = faultKind{role: role, start: killNode}
-		kinds[role+"-stutter"] = faultKind{role: role, start: stutterNode}
+		kinds[role+"-stutter"] = faultKind{role: role, start: withoutStop(starveNode(stutterPause, stutterRun))}
+		kinds[role+"-starved"] = faultKind{role: role, start: withoutStop(starveNode(starvedPause, starvedRun))}
 		kinds[role+"-pause"] = faultKind{role: role, start: withoutStop(func(_ context.Context, s faultSite) error {
 			return s.Pause(s.nodes...)
 		})}
@@ -99,22 +101,8 @@ func killNode(ctx context.Context, site faultSite) (stop func(context.Context) e
 	return func(ctx context.Context) error { return site.Start(ctx, site.nodes...) }, site.Kill(ctx, site.nodes...)
 }
 
-func stutterNode(ctx context.Context, site faultSite) (stop func(context.Context) error, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		for ; err == nil && ctx.Err() == nil; timing.Sleep(ctx, stutterRun) {
-			err = site.Pause(site.nodes...)
-			timing.Sleep(ctx, stutterPause)
-			err = errors.Join(err, site.Resume(site.nodes...))
-		}
-		result <- err
-	}()
-	return func(context.Context) error {
-		cancel()
-		return <-result
-	}, nil
+func starveNode(pause, run time.Duration) func(context.Context, faultSite) error {
+	return func(ctx context.Context, site faultSite) error { return site.Starve(ctx, pause, run, site.nodes...) }
 }
 
 // ExpandFaults validates Options.Faults, and replaces AllFaults.
