@@ -91,8 +91,9 @@ func (m *Monitor) Run(ctx context.Context) error {
 			load := meter.MeasureLoad()
 			m.RecordUtilization(load.Utilization)
 			condition.UsedMillicores = uint64(1000 * load.UsedCores)
-			condition.AvailableMillicores = uint64(1000 * max(load.AvailableCores, minAvailableCores))
-			usedFraction = timing.UpdateAverage(usedFraction, load.UsedCores/max(load.AvailableCores, minAvailableCores), loadWeight)
+			availableCores := max(load.AvailableCores, minAvailableCores)
+			condition.AvailableMillicores = uint64(1000 * availableCores)
+			usedFraction = timing.UpdateAverage(usedFraction, load.UsedCores/availableCores, loadWeight)
 			newCount := m.Service.GetSubmittedCount() - submittedCount
 			submittedCount += newCount
 			sample := float64(newCount) / (time.Duration(samplePeriod) * conditionInterval).Seconds()

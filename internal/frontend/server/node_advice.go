@@ -15,7 +15,8 @@ func (a *ledgerAPI) describeNodes() *nerovav1.MultiplexResponse {
 	if options.ListSlowNodes != nil {
 		frame.SlowNodes = options.ListSlowNodes()
 	}
-	frame.LeaderHasCapacity = frame.Leader != "" && options.HasLeaderCapacity != nil && options.HasLeaderCapacity()
+	frame.LeaderHasCapacity = frame.Leader != "" && options.HasLeaderCapacity != nil && options.HasLeaderCapacity() &&
+		!slices.Contains(frame.SlowNodes, frame.Leader)
 	return frame
 }
 

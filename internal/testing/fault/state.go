@@ -1,5 +1,5 @@
-// Package fault injects network, disk, processor and Byzantine faults into a running node. A node uses it only when it is
-// started with --enable-fault-injection, and no network request reaches it.
+// Package fault injects network, disk, processor and Byzantine faults into a running node. A node uses it only when
+// it is started with --enable-fault-injection, and no network request reaches it.
 //
 // The faults of a node are in the file faults.json beside its configuration, so they outlast a restart or a wiped
 // data directory. A controller replaces the file and sends SIGUSR1. The node applies the file and then writes its

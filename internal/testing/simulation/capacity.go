@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -27,6 +28,20 @@ func (p *process) occupyDisk(entries []companylog.Entry) time.Duration {
 	return p.diskIdleAt - p.world.now
 }
 
+// occupyMesh queues a message from sender, and returns the time until it has been transmitted.
+func (n *node) occupyMesh(sender *node, byteCount int) time.Duration {
+	now := n.world.now
+	if n.meshBytesPerSecond == 0 {
+		return max(0, n.meshIdleTimes[sender]-now)
+	}
+	if n.meshIdleTimes == nil {
+		n.meshIdleTimes = map[*node]time.Duration{}
+	}
+	duration := time.Duration(byteCount) * time.Second / time.Duration(n.meshBytesPerSecond)
+	n.meshIdleTimes[sender] = max(n.meshIdleTimes[sender], now) + duration
+	return n.meshIdleTimes[sender] - now
+}
+
 // agentLoad holds the queues in front of one agent's links and processor.
 type agentLoad struct {
 	links map[string]*linktest.Model
@@ -41,12 +56,12 @@ func (a *agentRunner) getLink(company string) *linktest.Model {
 	w := a.world
 	if a.links[company] == nil {
 		a.links[company] = &linktest.Model{
-			GetDelay: func() time.Duration { return w.linkLatency },
+			GetDelay: func() time.Duration { return w.linkLatency + a.routeDelay },
 			GetTime:  func() time.Duration { return w.now },
 			Schedule: w.schedule,
 		}
 	}
-	a.links[company].BytesPerSecond = w.linkBytesPerSecond
+	a.links[company].BytesPerSecond = cmp.Or(a.routeBytesPerSecond, w.linkBytesPerSecond)
 	return a.links[company]
 }
 

@@ -86,6 +86,13 @@ type node struct {
 	isSharedLaneStopped bool
 	clockOffset         time.Duration
 	diskDelay           time.Duration
+	// routeDelay is added to the node's frames to other companies. routeBytesPerSecond, unless 0, limits them.
+	routeDelay          time.Duration
+	routeBytesPerSecond int
+	// meshBytesPerSecond, unless 0, limits what the node receives from each node of its company. meshIdleTimes has the
+	// time at which the queue from each is empty.
+	meshBytesPerSecond int
+	meshIdleTimes      map[*node]time.Duration
 	// flushedIndex is the highest log index that a flush or a restore has made durable.
 	flushedIndex uint64
 	// shownSizes holds the chain sizes that its clients could last see.

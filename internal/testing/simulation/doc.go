@@ -20,6 +20,7 @@
 //     named scenario only.
 //   - Governance: a key rotation, or the admission or removal of a company, sometimes followed by a second epoch.
 //
+// TestPartialFaultSeeds bounds the longest pause and the recovery time of each fault that "nerova bench --faults" has.
 // TestSlowSeeds requires progress on links of 5 to 160 kB/s with slow agents. TestRestoreSeeds restores one company
 // from a backup, or rolls back all its disks. TestParticipantSeeds adds participants, with their removal, promotion and
 // demotion. TestManyParticipants runs 100, of which a third flood. TestRoleChangeSeeds changes three roles while a

@@ -55,7 +55,7 @@ func (w *world) transmit(receiver *process, latency time.Duration, deliver func(
 func (n *node) sendOnMesh(to *node, message []byte, deliver func(*process)) {
 	n.world.recordTrace(message)
 	if receiver := to.process; receiver != nil && to != n && !n.isIsolated && !to.isIsolated {
-		n.world.transmit(receiver, meshLatency, func() { deliver(receiver) })
+		n.world.transmit(receiver, meshLatency+to.occupyMesh(n, len(message)), func() { deliver(receiver) })
 	}
 }
 

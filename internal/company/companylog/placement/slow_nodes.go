@@ -63,5 +63,5 @@ func (m *Monitor) HasSpareCapacity(now time.Time, leader string) bool {
 	if leader == m.name {
 		limit = retainingLoadPercent
 	}
-	return report != nil && report.LoadPercent < limit && !m.slowNodes[leader].isListed
+	return report != nil && report.LoadPercent < limit
 }
