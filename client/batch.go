@@ -156,8 +156,8 @@ func (c *Client) recycleBatch(answered *batch, batchCall *call) {
 	answered.encoded, answered.callbacks = answered.encoded[:0], answered.callbacks[:0]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// After a failover, the sender of the previous connection may still be reading the buffer.
-	if queue := &c.lanes[answered.lane]; !batchCall.mayBeWritten && !isOversized &&
+	// After a failover or a repetition, the sender of the other connection may still be reading the buffer.
+	if queue := &c.lanes[answered.lane]; !batchCall.mayBeWritten && !batchCall.wasRepeated && !isOversized &&
 		len(queue.spareBatches) < maxSpareBatchCount {
 		queue.spareBatches = append(queue.spareBatches, answered)
 	}

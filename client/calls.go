@@ -90,6 +90,7 @@ type call struct {
 	// of connection when that began.
 	secondConnection  *connection
 	earlierReplyCount int
+	wasRepeated       bool
 	// mayBeWritten is set once an attempt of a submit has ended without a refusal, or needsFinalRefusal is set.
 	mayBeWritten bool
 	// isAdmitted is set once a node has answered PENDING. unansweredNodes names those that have received an attempt,
@@ -268,7 +269,9 @@ func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.standby == current || c.connection == current && len(current.repeatedCalls) > 0 {
-		return c.takeRepeatedCallsLocked(current), 0
+		if frame := c.takeRepeatedCallsLocked(current); frame != nil {
+			return frame, 0
+		}
 	}
 	if c.connection != current || !c.hasUnsent && !current.needsPing {
 		return nil, 0

@@ -117,7 +117,7 @@ func (c *Client) checkSampleLocked(s *sampler) {
 	case c.repeatCredit < repeatCost || c.isPaused || current.placement.condition == conditionLeaderless:
 	case c.standby != nil:
 		c.repeatCredit -= repeatCost
-		late.secondConnection, late.earlierReplyCount = c.standby, current.replyCount
+		late.secondConnection, late.earlierReplyCount, late.wasRepeated = c.standby, current.replyCount, true
 		c.standby.inFlightCount++
 		c.standby.repeatedCalls = append(c.standby.repeatedCalls, late)
 		c.standby.wakeSender()
@@ -168,6 +168,8 @@ func (c *Client) offerStandby(current, candidate *connection) {
 
 // takeRepeatedCallsLocked returns a frame with the repetitions that wait for standby, a ping, or nil.
 func (c *Client) takeRepeatedCallsLocked(standby *connection) *requestFrame {
+	standby.repeatedCalls = slices.DeleteFunc(standby.repeatedCalls,
+		func(repeated *call) bool { return c.calls[repeated.id] != repeated })
 	if len(standby.repeatedCalls) == 0 && !standby.needsPing {
 		return nil
 	}

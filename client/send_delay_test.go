@@ -47,3 +47,11 @@ func TestSlowCommitsLengthenTheSendDelayUpToALimit(t *testing.T) {
 		require.Equal(t, expectedMillis*time.Millisecond, c.getSendDelayLocked(current, current.lastSendTime))
 	}
 }
+
+func TestBufferOfARepeatedBatchIsNotReused(t *testing.T) {
+	c := &Client{}
+	c.recycleBatch(&batch{}, &call{wasRepeated: true})
+	require.Empty(t, c.lanes[lanePrivate].spareBatches)
+	c.recycleBatch(&batch{}, &call{})
+	require.Len(t, c.lanes[lanePrivate].spareBatches, 1)
+}

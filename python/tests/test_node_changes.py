@@ -136,10 +136,12 @@ def test_client_and_feed_follow_a_replaced_token_and_ignore_an_invalid_profile(c
         company.run_command("token", "issue", name, "--output", directory / f"{name}.toml", "--dir", directory)
     company.run_cluster_command("fault", "restart", "carrier1")
     profile_file = directory / "first.toml"
+    first_profile = load_profile(profile_file)
 
-    def is_revoked() -> bool:
+    def is_revoked(node_url: str) -> bool:
         try:
-            unchanging_client.get_status()
+            with Client(dataclasses.replace(first_profile, node_urls=[node_url])) as unchanging_client:
+                unchanging_client.get_status()
         except StatusError as error:
             return error.code == StatusCode.UNAUTHENTICATED
         return False
@@ -147,13 +149,12 @@ def test_client_and_feed_follow_a_replaced_token_and_ignore_an_invalid_profile(c
     with (
         company.open_client() as writer,
         Client(profile_file, timeout_seconds=COMMAND_TIMEOUT_SECONDS) as client,
-        Client(client.profile) as unchanging_client,
         client.watch_entries(view="private", transactions_only=True) as feed,
     ):
         assert writer.submit(Transaction(put=Put(key="key", value=1))).results[0].position == next(feed).position
         (directory / "second.toml").replace(profile_file)
         company.run_command("token", "revoke", "first", "--dir", directory)
-        wait_until(is_revoked)
+        wait_until(lambda: all(map(is_revoked, first_profile.node_urls)))
         assert writer.submit(Transaction(put=Put(key="key", value=2))).results[0].position == next(feed).position
         assert client.get_record("key").value == 2
 

@@ -22,6 +22,9 @@ func (a *ledgerAPI) describeNodes() *nerovav1.MultiplexResponse {
 
 // addNodeHeaders gives REST clients the result of describeNodes.
 func (a *ledgerAPI) addNodeHeaders(handler http.Handler) http.Handler {
+	if a.options.HasLeaderCapacity == nil {
+		return handler
+	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		frame := a.describeNodes()
 		avoided := frame.SlowNodes
