@@ -235,7 +235,8 @@ func (s *faultSchedule) runFault(t *testing.T, name string) {
 			switch {
 			case kind == "follower", !isShared && (kind != "leader" || sender != victim):
 				pauseLimit = map[bool]time.Duration{false: privateLimit, true: sharedLimit}[isShared]
-			case name == "leader-one-way-route":
+			case isShared && (name == "leader-one-way-route" || name == "leader-narrow-route"):
+				// These routes carry no batch, so the pause lasts until the leader has been replaced.
 				pauseLimit, recoveryLimit = maxSlowTime, maxSlowTime
 			case kind == "leader", name == "company-outage" && sender != victim:
 				pauseLimit, recoveryLimit = maxPause, maxSlowTime
