@@ -27,6 +27,25 @@ Two seconds of evidence cannot rule out chance. In simulated time, each of three
 the leader never moved. With 3 s it moved once among three nodes, and three times among five. Another seed moved it once, 3 s after pauses with gaps of 1 s had begun, when the
 candidates had no history yet. Twenty real nodes on four cores caused no transfer in 20 s each at 20,000 unbatched writes a second, at 150,000 offered of which 114,000 committed, and with all routes at 60 kB/s.
 
+## Clients
+
+A client times one call of each lane at a time. A call is late after three times the lane's median. Timing every call would need a queue beside the map of calls, and a slow node delays the sampled call as much as any other.
+
+- **Repeating calls within a budget of 5% cannot mask a node that is paused for 86% of the time.** The repetition is therefore mainly a test: if the second node answers, and the first
+  answers no call in the next 5 ms, the client moves with all its calls. A stalled leader ends both waits at once, and causes no move.
+- **A second connection costs a handshake, and a stalled leader makes every client's call late.** A client dials only if its node also leaves a ping unanswered, or after 160 calls, and a process at most ten times a second.
+- **A refusal says nothing about the other attempt,** so it waits for that one's reply. Marking every repeated call as possibly written would have been shorter, but such a batch can no longer be divided.
+- **Python runs a repeatable request on a thread of its own,** because its HTTP library has no way to wait for two responses.
+- **The leader's capacity includes its connections.** Its failure makes all its clients shake hands, which took 2.8 s for [4,100](client-placement.md), so it attracts 76 and keeps 153. The node applies both
+  thresholds and sends one bit, so the two SDKs share the rule. A Go client that had to leave a busy leader waits eight times as long before it returns.
+
+## A node that lags
+
+A follower compared its applied index with that in the leader's heartbeats. On a slow link those wait behind the entries, so it always looked current. The reports between all nodes now carry the index. A read
+replica may have no other link, and uses the age of the leader's reports. The first run with that fault moved the *leader*: the round trip to the lagging node's clients counted as the leader's distance.
+
+A participant's polls wait in the same way. If more voters answer late than can be faulty, it now names its own link, and none of them.
+
 ## What was wrong at first
 
 - **Reports at equal intervals missed a pause with the same period.** With 80 of each 100 ms, which is the period of a processor quota, the leader's timer fell into step with the pauses,

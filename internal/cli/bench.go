@@ -147,7 +147,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	flags.DurationVar(&f.options.Client.RequestTimeout, "request-timeout", client.DefaultRequestTimeout,
 		"how long the SDK retries an operation")
 	flags.BoolVar(&f.options.Client.PreferLeader, "prefer-leader", false,
-		"send the load to each company's leader instead of a follower; saves CPU and one round trip")
+		"send the load to each company's leader even if that is busy; saves CPU and one round trip")
 	flags.BoolVar(&f.shouldVerify, "verify", true, "read the run back from the ledgers afterwards")
 	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress on standard error")
 	f.options.Config.RegisterFlags(flags)
