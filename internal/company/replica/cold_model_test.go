@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -524,32 +525,48 @@ func (m *coldModel) runRounds(roundCount int) {
 	m.objects.IsDown.Store(false)
 }
 
-// requireMostRowsPurged lets node finish its work, and counts its rows.
-func (m *coldModel) requireMostRowsPurged(node *coldNode) {
+// purgeRows lets node finish its work.
+func (m *coldModel) purgeRows(node *coldNode) {
 	m.advanceNode(node, len(m.log))
 	node.flush()
 	require.NoError(m, node.maintainer.UpdateDisk(m.Context()))
-	m.flush()
-	countRows := func(source *harness) map[byte]int {
-		counts := map[byte]int{}
-		require.NoError(m, source.replica.UseStorage(func(opened *storage.Storage) error {
-			version := opened.State.GetTree().AcquireVersion()
-			defer version.Release()
-			rows := version.NewIterator(nil, nil)
-			for rows.Next() {
-				if key := rows.GetRow().Key; key[0] != 'n' || key[2] != 'p' { // Private ids expire instead.
-					counts[key[0]]++
-				}
-			}
-			return rows.Close()
+}
+
+// purgeAllRows commits three exports of node. The position of the last id is the size of the private chain, so it is
+// exported only after the first export has appended the pending rows of the journal.
+func (m *coldModel) purgeAllRows(node *coldNode) {
+	m.weaveBatches()
+	for range 3 {
+		m.purgeRows(node)
+		require.NoError(m, node.replica.UseStorage(func(opened *storage.Storage) error {
+			return errors.Join(opened.RecordIndex.ExtendBy(m.Context(), m.expected.size),
+				opened.RecordIndex.StoreFlushedWrites(m.Context()))
 		}))
-		return counts
+		head, err := node.maintainer.ExportRows(m.Context(), m.stamp.Time)
+		if require.NoError(m, err); head != nil {
+			m.applyAndFollow(replica.EncodeColdHeadRecord(head))
+		}
 	}
-	allCounts, keptCounts := countRows(m.harness), countRows(node.harness)
-	allCounts['h'] = len(m.expected.histories)
-	for _, keyspace := range []byte("phnf") {
-		require.Less(m, 2*keptCounts[keyspace], allCounts[keyspace], "keyspace %c", keyspace)
-	}
+	m.purgeRows(node)
+}
+
+// readLocalRows returns the node's rows in keyspaces, except the private ids, which expire instead of being exported.
+func (n *coldNode) readLocalRows(keyspaces string) map[string]string {
+	values := map[string]string{}
+	require.NoError(n, n.replica.UseStorage(func(opened *storage.Storage) error {
+		version := opened.State.GetTree().AcquireVersion()
+		defer version.Release()
+		rows := version.NewIterator(nil, nil)
+		for rows.Next() {
+			row := rows.GetRow()
+			isPrivateID := row.Key[0] == 'n' && row.Key[2] == 'p'
+			if strings.Contains(keyspaces, string(row.Key[:1])) && !isPrivateID && !row.IsDeleted {
+				values[string(row.Key)] = string(row.Value)
+			}
+		}
+		return rows.Close()
+	}))
+	return values
 }
 
 func TestColdTierAnswersAsALocalStateDoes(t *testing.T) {
@@ -567,8 +584,11 @@ func TestColdTierAnswersAsALocalStateDoes(t *testing.T) {
 				m.repairObjects(m.drawNode())
 			}
 			m.runRounds(20)
+			m.purgeAllRows(m.drawNode())
 			for _, node := range m.nodes {
-				m.requireMostRowsPurged(node)
+				m.purgeRows(node)
+				require.Empty(t, node.readLocalRows("pnf"))
+				require.Len(t, node.readLocalRows("h"), 1, "only the size of the history index remains")
 			}
 			m.nodes[0].requireAuditPasses()
 			require.Positive(t, m.overtakenCount)
@@ -582,11 +602,17 @@ func TestLostStateIsRebuiltFromACheckpoint(t *testing.T) {
 		m := newColdModel(t, 9, contracts)
 		m.runRounds(60)
 		rebuilt := m.nodes[0]
-		m.requireMostRowsPurged(rebuilt)
+		m.purgeAllRows(rebuilt)
+		for range 100 {
+			m.sendRequest(rebuilt)
+			m.commitRecord()
+		}
+		m.purgeRows(rebuilt)
+		expectedRows := rebuilt.readLocalRows("pnf")
 		company := &damagedCompany{model: &model{harness: m.harness}, nodes: []*harness{rebuilt.harness}}
 		m.nodes = m.nodes[1:2] // This source purges rows that the first node must have.
 		m.runRounds(20)
-		m.requireMostRowsPurged(m.nodes[0])
+		m.purgeAllRows(m.nodes[0])
 		company.nodes = append(company.nodes, m.nodes[0].harness)
 		rebuilt.removeStateFiles(rebuilt.listStateFiles("phnf")...)
 		company.discardLedgers()
@@ -594,6 +620,8 @@ func TestLostStateIsRebuiltFromACheckpoint(t *testing.T) {
 		require.NoError(t, rebuilt.replica.Reload(func() error { return storage.Install(rebuilt.fs, "ledger") }))
 		m.nodes = []*coldNode{rebuilt}
 		m.attachMaintainer(rebuilt)
+		require.NoError(t, rebuilt.maintainer.UpdateDisk(t.Context()))
+		require.Equal(t, expectedRows, rebuilt.readLocalRows("pnf"))
 		m.runRounds(30)
 		rebuilt.requireAuditPasses()
 	}

@@ -282,6 +282,34 @@ func TestArchiveKeepsEachRowOnceAfterTheRetention(t *testing.T) {
 	f.requireRowAfterRestart(7, 1)
 }
 
+func TestLostCatalogAtTheHorizonDeletesNoTableOfALaterHead(t *testing.T) {
+	f := newFixture(t, vfs.NewMem())
+	f.addColdRows(100)
+	lost := f.listObjects()
+	f.objects.Seconds.Add(100)
+	f.addRows(100)
+	f.exportRows()
+	retained := f.Store.GetHead()
+	for mergedCount := 0; mergedCount == 0; f.exportRows() {
+		head, err := f.MergeRuns(t.Context())
+		for ; head != nil || err != nil; head, err = f.MergeRuns(t.Context()) {
+			f.commitHead(head, err)
+			mergedCount++
+		}
+		f.addRows(100)
+	}
+	for _, object := range lost {
+		if strings.HasSuffix(object.Name, ".catalog") {
+			require.NoError(t, f.objects.DeleteObject(t.Context(), object.Name))
+		}
+	}
+	_, err := f.CollectGarbage(t.Context(), func(last time.Time) time.Time { return last.Add(-time.Minute) })
+	require.NoError(t, err)
+	f.options.Directory = ""
+	f.Store.SetHead(retained)
+	f.requireRowAfterRestart(7, 4)
+}
+
 // BenchmarkAbsentKey probes the runs of the largest company after a year. Their filters exceed the memory cache.
 func BenchmarkAbsentKey(b *testing.B) {
 	const runCount, rowCount = 13, 1 << 20

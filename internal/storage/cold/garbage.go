@@ -29,15 +29,8 @@ func (m *Maintainer) CollectGarbage(
 		return 0, err
 	}
 	horizon := findHorizon(objects, head.Sequence, getCutoff)
-	for _, object := range objects {
-		// An uncommitted catalog can have the same sequence as the committed one.
-		if id, isCatalog := parseCatalogName(object.Name); isCatalog && id.sequence == horizon && id != head.catalogID {
-			if err := m.addNamesOfCatalog(ctx, id, isNeeded); isDamagedObject(err) {
-				return 0, nil // No table is known to be unused until the horizon has moved.
-			} else if err != nil {
-				return 0, err
-			}
-		}
+	if isKnown, err := m.addNamesAtHorizon(ctx, objects, head, horizon, isNeeded); !isKnown {
+		return 0, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDeletionCount)
@@ -48,6 +41,28 @@ func (m *Maintainer) CollectGarbage(
 		}
 	}
 	return deletedCount, group.Wait()
+}
+
+// addNamesAtHorizon adds the names in all catalogs with the sequence horizon or the next one, because the committed
+// catalog at horizon may be lost, and an uncommitted one looks the same. If isKnown is false, no table is known to be
+// unused until the horizon has moved.
+func (m *Maintainer) addNamesAtHorizon(
+	ctx context.Context, objects []ObjectInfo, head *Head, horizon uint64, names map[string]bool,
+) (isKnown bool, _ error) {
+	isKnown = head.Sequence <= horizon+1
+	for _, object := range objects {
+		id, isCatalog := parseCatalogName(object.Name)
+		if !isCatalog || id.sequence < horizon || id.sequence > horizon+1 || id == head.catalogID {
+			continue
+		}
+		if err := m.addNamesOfCatalog(ctx, id, names); isDamagedObject(err) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		isKnown = true
+	}
+	return isKnown, nil
 }
 
 func (m *Maintainer) addNamesOfCatalog(ctx context.Context, id objectID, names map[string]bool) error {
