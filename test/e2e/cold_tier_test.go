@@ -262,8 +262,23 @@ func TestAutomaticDisclosureIsFoundInTheColdTier(t *testing.T) {
 	c.waitUntilRowsAreCold()
 	requireRemark()
 
-	// Only the chain can supply the row now.
+	// During an outage, no read takes the row for absent, and a handoff does not need it.
 	member := c.Companies[0].Nodes[0]
+	require.NoError(t, c.Stop(c.newContext(), member))
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	c.startAndWaitUntilVoting(member)
+	for _, target := range []string{
+		"/v1/entries/" + remark.Position, "/v1/containers/" + provedContainer + "/history", "/v1/entries?view=SHARED",
+		"/v1/entries?view=EVENTS",
+	} {
+		response := clustertest.RequestHTTP(t, member, member.Company.Profile.Token, target, "")
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "%s: %s", target, response.Body)
+	}
+	c.commit(holder, client.Handoff(&client.Custody{Container: provedContainer, To: c.Companies[1].Name, Remark: "sound"}))
+	require.NoError(t, os.Rename(directory+".unmounted", directory))
+	requireRemark()
+
+	// Only the chain can supply the row now.
 	require.NoError(t, c.Stop(c.newContext(), member))
 	paths, err := filepath.Glob(filepath.Join(directory, "*", member.Company.Name, "cold"))
 	require.NoError(t, err)
