@@ -12,6 +12,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Pacing blocks](block-pacing.md)
 - [Pacing by the processors' utilization](utilization-pacing.md)
 - [Pacing by measured queueing](queueing-pacing.md)
+- [Announced proposals](announced-proposals.md)
 - [The path of a handoff](handoff-path.md)
 - [Replacing a dead, slow or censoring proposer](proposer-replacement.md)
 - [The order of proposers](proposer-order.md)

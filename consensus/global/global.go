@@ -10,6 +10,7 @@
 //   - It builds, transfers, validates and stores the blocks.
 //   - It makes the Writes and Blocks of an Output durable, atomically and after
 //     those of all earlier Outputs, before it sends that Output's Messages.
+//     It may send a Message with a Prerequisite sooner.
 //   - It authenticates the sender of each message. Messages may be lost,
 //     reordered or duplicated; the host calls Resend for each new connection
 //     and after it has dropped a message.
@@ -253,10 +254,21 @@ func ReadBlock(reader *codec.Reader) Block {
 	return block
 }
 
+// WriteID names the Write of Key in Slot.
+type WriteID struct{ Slot, Key uint64 }
+
+// GetID returns the write's slot and key.
+func (w Write) GetID() WriteID { return WriteID{Slot: w.Slot, Key: w.Key} }
+
 // Message is data for the member at index To, or for all others if To is Broadcast.
 type Message struct {
 	To   int
 	Data []byte
+	// Prerequisite, unless nil, lets the host send the message once the last Write of that name so far is durable, with
+	// all that precedes it, and at once if there is none.
+	Prerequisite *WriteID
+	// IsOptional marks a message that only saves time. The host may drop it without a Resend.
+	IsOptional bool
 }
 
 // Output holds an engine's effects.

@@ -19,6 +19,8 @@ type blockAdmission struct {
 	deferred         []*heldBlock
 	retryAt          time.Duration
 	replacementCount uint64
+	// admitted holds the last admitted block of each slot that the company has not accepted yet.
+	admitted []*heldBlock
 }
 
 // admitBlock reports whether the company may vote for block, and then charges the quotas.
@@ -40,7 +42,8 @@ func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 		isCharged := batch.admittedSlot != 0
 		// A reference is small, so repeating a batch would let a proposer fill every company's log at no cost.
 		if batch.Number <= lastNumbers[stream] ||
-			isCharged && batch.admittedReplacement == a.replacementCount && batch.admittedSlot != block.Slot {
+			isCharged && !batch.isDisplaced && batch.admittedReplacement == a.replacementCount &&
+				batch.admittedSlot != block.Slot {
 			return false
 		}
 		lastNumbers[stream] = batch.Number
@@ -54,10 +57,26 @@ func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 		meters[stream].charge(a.now, min(batch.arrivedAt, batch.reachedAt[heldByFew]), batch)
 	}
 	a.meters = meters
+	a.replaceAdmitted(block)
 	for _, batch := range block.batches {
-		batch.admittedSlot, batch.admittedReplacement = block.Slot, a.replacementCount
+		batch.hasMoved = batch.hasMoved || batch.isDisplaced && batch.admittedSlot != block.Slot
+		batch.admittedSlot, batch.admittedReplacement, batch.isDisplaced = block.Slot, a.replacementCount, false
 	}
 	return true
+}
+
+// replaceAdmitted lets each batch of the block that was admitted for the same slot move to another one, once. That
+// block was announced, and the proposer's successor may order its batches differently.
+func (a *blockAdmission) replaceAdmitted(block *heldBlock) {
+	index := slices.IndexFunc(a.admitted, func(other *heldBlock) bool { return other.Slot == block.Slot })
+	if index < 0 {
+		a.admitted = append(a.admitted, block)
+		return
+	}
+	for _, batch := range a.admitted[index].batches {
+		batch.isDisplaced = batch.isDisplaced || !batch.hasMoved && batch.admittedSlot == block.Slot
+	}
+	a.admitted[index] = block
 }
 
 // isAvailable reports whether an honest proposer could have ordered batch. From a quorum of holders on, its slot is
@@ -75,7 +94,8 @@ func (a *blockAdmission) isAvailable(meter *quotaMeter, batch *pooledBatch, prop
 
 // takeAdmittedSlots returns the slots of the deferred blocks that are admitted now.
 func (a *blockAdmission) takeAdmittedSlots(orderedSlot uint64) []uint64 {
-	a.deferred = slices.DeleteFunc(a.deferred, func(block *heldBlock) bool { return block.Slot <= orderedSlot })
+	isOrdered := func(block *heldBlock) bool { return block.Slot <= orderedSlot }
+	a.deferred, a.admitted = slices.DeleteFunc(a.deferred, isOrdered), slices.DeleteFunc(a.admitted, isOrdered)
 	var slots []uint64
 	for len(a.deferred) > 0 && a.pollDeadline(a.retryAt) {
 		if a.chargeBlock(a.deferred[0]) {
@@ -89,7 +109,7 @@ func (a *blockAdmission) takeAdmittedSlots(orderedSlot uint64) []uint64 {
 }
 
 func (a *blockAdmission) handleReplacement(replacementCount uint64) {
-	a.deferred, a.replacementCount = nil, replacementCount
+	a.deferred, a.admitted, a.replacementCount = nil, nil, replacementCount
 }
 
 // forgiveUndecided limits each debt to that of the decided cursor. A replaced proposer's blocks may have held batches

@@ -45,6 +45,9 @@ type batchContents struct {
 	// admittedSlot, unless 0, is the slot of the last block with this batch that the company admitted for a vote,
 	// and admittedReplacement the engine's ReplacementCount at that time.
 	admittedSlot, admittedReplacement uint64
+	// isDisplaced reports that another block was admitted for that slot, and hasMoved that the batch has been
+	// admitted for another slot after that.
+	isDisplaced, hasMoved bool
 }
 
 // pooledBatch is a batch that the company holds, or that a member has acknowledged.

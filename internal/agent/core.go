@@ -22,7 +22,7 @@
 // Invariants:
 //
 //   - An engine message leaves only after apply has accepted every record that
-//     the engine produced before it. A rejected record discards all volatile
+//     the engine produced before it, or its prerequisite. A rejected record discards all volatile
 //     state, and the Core starts again from a new barrier.
 //   - A batch is signed only after apply has created it, and a checkpoint only
 //     after apply has computed it, so a successor signs the same bytes.

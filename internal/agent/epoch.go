@@ -222,7 +222,7 @@ func (e *epoch) drainEngine() bool {
 		e.reportFailure(e.certifier.addEngineCertificate(*output.Certificate))
 	}
 	for _, message := range output.Messages {
-		if !e.log.hold(e.config.Epoch, message) {
+		if (!message.IsOptional || e.group.shouldSendOptional()) && !e.log.hold(e.config.Epoch, message) {
 			e.group.sendEngineMessage(message)
 		}
 	}

@@ -453,9 +453,14 @@ func (c *company) injectMessage(to int, kind wire.Kind, body []byte) {
 
 // injectProposal sends the others a block of this company in view 0, with its batches, without its agent.
 func (c *company) injectProposal(slot uint64, block ledger.Block) {
-	outline := wire.NewOutline(c.Config, slot, block)
-	proposal := bft.Proposal{Block: outline.Block}
+	proposal := bft.Proposal{Block: wire.NewOutline(c.Config, slot, block).Block}
 	proposal.Signature = c.Signers[c.index].Sign(proposal.GetStatement(0))
+	c.injectBlock(slot, block, proposal)
+}
+
+// injectBlock sends the others block and then message.
+func (c *company) injectBlock(slot uint64, block ledger.Block, message bft.Message) {
+	outline := wire.NewOutline(c.Config, slot, block)
 	c.isFaulty = true
 	for to := range c.companies {
 		if to == c.index {
@@ -465,7 +470,7 @@ func (c *company) injectProposal(slot uint64, block ledger.Block) {
 			c.injectMessage(to, wire.KindBatch, ledger.AppendBatch(nil, batch))
 		}
 		c.injectMessage(to, wire.KindOutline, outline.Encode(c.Config))
-		c.injectMessage(to, wire.KindEngine, proposal.Encode())
+		c.injectMessage(to, wire.KindEngine, message.Encode())
 	}
 }
 

@@ -51,6 +51,11 @@ func (g *peerGroup) boundInterval(interval time.Duration) time.Duration {
 	return max(min(interval, max(limit, pacing.MaxBaseBlockInterval)), linkInterval)
 }
 
+// shouldSendOptional reports whether an engine message that saves a commit is worth its frames.
+func (g *peerGroup) shouldSendOptional() bool {
+	return g.latency.roundTrip < 2*shortRoundTrip && !g.isCongested() && !g.areManyCongested()
+}
+
 // computeBlockInterval returns the least time between two of the company's blocks.
 func (e *epoch) computeBlockInterval() time.Duration {
 	roundTrip := e.group.latency.roundTrip

@@ -243,6 +243,7 @@ func (m *proposerMonitor) getSlotStartTime(slot uint64) time.Duration {
 	openedAt := max(m.activatedAt, m.idle.getEndTime())
 	heldAt := openedAt
 	if accepted := m.sequence.findSlot(slot); accepted != nil {
+		heldAt = max(heldAt, accepted.acceptedAt) // An announcement opens a slot one commit sooner.
 		for _, batch := range accepted.block.batches {
 			if entry := m.pool.findEntry(batch.reference.Origin, batch.Number); entry != nil {
 				heldAt = max(heldAt, entry.quorumAt)

@@ -20,7 +20,7 @@ const (
 	maxUnacceptedBlockBytes = 16 << 20
 )
 
-// heldMessage is an engine message that waits for its record.
+// heldMessage is an engine message that waits for the record with the number sequence.
 type heldMessage struct {
 	global.Message
 	epoch    uint64
@@ -28,6 +28,7 @@ type heldMessage struct {
 }
 
 type proposedRecord struct {
+	writes     []global.Write
 	proposedAt time.Duration
 	blockBytes int
 }
@@ -105,18 +106,35 @@ func (l *recordLog) storeCertificate(now time.Duration, certificate ledger.Certi
 	l.engineSequence = l.proposedSequence + 1
 }
 
-// hold keeps message and returns true if engine state is not yet accepted.
+// hold keeps message and returns true if engine state that it depends on is not yet accepted.
 func (l *recordLog) hold(epoch uint64, message global.Message) bool {
-	if l.engineSequence <= l.acceptedSequence {
+	sequence := l.engineSequence
+	if message.Prerequisite != nil {
+		sequence = l.findLastWrite(*message.Prerequisite)
+	}
+	if sequence <= l.acceptedSequence {
 		return false
 	}
-	l.held = append(l.held, heldMessage{message, epoch, l.engineSequence})
+	l.held = append(l.held, heldMessage{message, epoch, sequence})
 	return true
+}
+
+// findLastWrite returns the number of the last record with a write of id, or acceptedSequence if that is higher.
+func (l *recordLog) findLastWrite(id global.WriteID) uint64 {
+	hasID := func(write global.Write) bool { return write.GetID() == id }
+	if slices.ContainsFunc(l.next.Writes, hasID) {
+		return l.proposedSequence + 1
+	}
+	count := len(l.unaccepted)
+	for count > 0 && !slices.ContainsFunc(l.unaccepted[count-1].writes, hasID) {
+		count--
+	}
+	return l.acceptedSequence + uint64(count)
 }
 
 // isNextAwaited reports whether a held message waits for the next record.
 func (l *recordLog) isNextAwaited() bool {
-	return len(l.held) > 0 && l.held[len(l.held)-1].sequence > l.proposedSequence
+	return slices.ContainsFunc(l.held, func(held heldMessage) bool { return held.sequence > l.proposedSequence })
 }
 
 // hasOnlyCertificates reports whether the next record holds certificates and nothing else.
@@ -145,8 +163,10 @@ func (l *recordLog) takeRecord(now time.Duration, epoch uint64) []byte {
 	if isPartial {
 		l.next.Blocks = l.next.Blocks[blockCount:]
 		l.engineSequence++
-		for index := len(l.held) - 1; index >= 0 && l.held[index].sequence == l.proposedSequence; index-- {
-			l.held[index].sequence++
+		for index := range l.held {
+			if l.held[index].sequence == l.proposedSequence {
+				l.held[index].sequence++
+			}
 		}
 	} else {
 		l.next = agentlog.Record{}
@@ -155,7 +175,8 @@ func (l *recordLog) takeRecord(now time.Duration, epoch uint64) []byte {
 		weave := &record.Weaves[index]
 		weave.IsStored = weave.IsStored && weave.Slot > l.windowSlot
 	}
-	l.unaccepted, l.retryAt = append(l.unaccepted, proposedRecord{now, blockBytes}), now+recordRetryDelay
+	l.unaccepted = append(l.unaccepted, proposedRecord{record.Writes, now, blockBytes})
+	l.retryAt = now + recordRetryDelay
 	record.Nonce, record.Barrier = l.nonce, l.barrier
 	record.Sequence, record.Epoch = l.proposedSequence, epoch
 	return record.Encode()
@@ -176,24 +197,21 @@ func (l *recordLog) countFittingBlocks() (count, byteCount int) {
 
 // accept notes that apply accepted the next record, and returns the messages
 // that may now leave.
-func (l *recordLog) accept(now time.Duration, sequence uint64) []heldMessage {
+func (l *recordLog) accept(now time.Duration, sequence uint64) (released []heldMessage) {
 	latency := now - l.unaccepted[0].proposedAt
 	l.latency.observe(latency)
 	l.averageLatency.observe(latency)
 	l.lastLatency = latency
-	l.acceptedSequence, l.unaccepted = sequence, l.unaccepted[1:]
+	l.acceptedSequence, l.unaccepted = sequence, slices.Delete(l.unaccepted, 0, 1)
 	if len(l.unaccepted) == 0 {
 		l.retryAt = never
 	}
-	count := 0
-	for count < len(l.held) && l.held[count].sequence <= sequence {
-		count++
-	}
-	released := l.held[:count]
-	l.held = l.held[count:]
-	if len(l.held) == 0 {
-		l.held = nil
-	}
+	l.held = slices.DeleteFunc(l.held, func(held heldMessage) bool {
+		if held.sequence <= sequence {
+			released = append(released, held)
+		}
+		return held.sequence <= sequence
+	})
 	return released
 }
 

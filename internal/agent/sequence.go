@@ -40,6 +40,7 @@ type sequencedSlot struct {
 	block *heldBlock
 	// takenCount is the number of the block's batches that apply takes.
 	takenCount int
+	acceptedAt time.Duration
 }
 
 // blockSequence replays apply's rule, that a batch is taken only if it is its stream's next, over the decided
@@ -90,7 +91,7 @@ type batchObserver func(stream int, dueAt time.Duration)
 
 // appendBlock adds the next slot.
 func (s *blockSequence) appendBlock(block *heldBlock, observeBatch batchObserver) {
-	next := sequencedSlot{cursors: slices.Clone(s.getCursors()), block: block}
+	next := sequencedSlot{cursors: slices.Clone(s.getCursors()), block: block, acceptedAt: s.pool.now}
 	for _, batch := range block.batches {
 		stream := s.pool.getStreamIndex(batch.reference)
 		if cursor := &next.cursors[stream]; batch.Number == cursor.number+1 {

@@ -20,9 +20,15 @@ func (t voteTimer) findVote(message []byte) (vote stage.Vote, isVote bool) {
 }
 
 // observeOutput takes each output of the engine. Only the first transmission of a vote is a broadcast.
+// One with a prerequisite counts as cast since the output that stored its block.
 func (t voteTimer) observeOutput(output *global.Output) {
+	if t.describeVote != nil {
+		for _, id := range output.Blocks {
+			t.stages.HandleVoteCast(stage.Vote{Slot: id.Slot})
+		}
+	}
 	for _, message := range output.Messages {
-		if vote, isVote := t.findVote(message.Data); isVote && message.To == global.Broadcast {
+		if vote, isVote := t.findVote(message.Data); isVote && message.To == global.Broadcast && message.Prerequisite == nil {
 			t.stages.HandleVoteCast(vote)
 		}
 	}

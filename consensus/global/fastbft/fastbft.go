@@ -80,6 +80,8 @@ func (p *protocol) AdvanceView(selection *bft.Selection) {
 	}
 }
 
+func (p *protocol) NeedsProposerSignature() bool { return true }
+
 func (p *protocol) ProveClaim(slot *bft.Slot) []byte {
 	signature := slot.GetProposerSignature()
 	return append(signature[:], p.engine.GetViewProof()...)

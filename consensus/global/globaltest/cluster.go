@@ -92,15 +92,15 @@ type Node struct {
 
 	cluster   *Cluster
 	certified global.Certificate
-	writes    map[writeKey][]byte
+	writes    map[global.WriteID][]byte
+	// unpersisted holds the outputs that SendEarly has taken, without the messages that it has released.
+	unpersisted []global.Output
 	// blocks holds the host's blocks, with true for the durable ones.
 	blocks map[global.BlockID]bool
 	// awaited lists the blocks for which the engine expects RecheckSlot.
 	awaited []global.BlockID
 	decided map[uint64]bool
 }
-
-type writeKey struct{ slot, key uint64 }
 
 // consortiums caches consortiumtest.New by its arguments.
 var consortiums sync.Map
@@ -139,7 +139,7 @@ func (c *Cluster) addNode(member int) {
 	c.Nodes = append(c.Nodes, &Node{
 		Member: member, IsFaulty: slices.Contains(c.options.FaultyMembers, member), AppliedSlot: c.options.FirstSlot,
 		cluster: c, certified: global.Certificate{Slot: c.options.FirstSlot},
-		writes: map[writeKey][]byte{}, blocks: map[global.BlockID]bool{}, decided: map[uint64]bool{},
+		writes: map[global.WriteID][]byte{}, blocks: map[global.BlockID]bool{}, decided: map[uint64]bool{},
 	})
 }
 
@@ -192,10 +192,10 @@ func (n *Node) startEngine() {
 	}
 	// Map order is intended: the result must not depend on the order.
 	for key, value := range n.writes {
-		config.Writes = append(config.Writes, global.Write{Slot: key.slot, Key: key.key, Value: value})
+		config.Writes = append(config.Writes, global.Write{Slot: key.Slot, Key: key.Key, Value: value})
 	}
 	maps.DeleteFunc(n.blocks, func(_ global.BlockID, isDurable bool) bool { return !isDurable })
-	n.awaited = nil
+	n.awaited, n.unpersisted = nil, nil
 	engine, err := c.factory.New(config)
 	if err != nil {
 		c.t.Fatalf("start member %d: %v", n.Member, err)
@@ -249,7 +249,7 @@ func (n *Node) Certify(slot uint64, isDurable bool) {
 	if isDurable {
 		n.Persist()
 		n.certified = certificate
-		maps.DeleteFunc(n.writes, func(key writeKey, _ []byte) bool { return key.slot > 0 && key.slot <= slot })
+		maps.DeleteFunc(n.writes, func(key global.WriteID, _ []byte) bool { return key.Slot > 0 && key.Slot <= slot })
 		maps.DeleteFunc(n.blocks, func(block global.BlockID, isDurable bool) bool {
 			return isDurable && block.Slot <= slot
 		})
@@ -274,14 +274,39 @@ func (n *Node) applyDecisions() {
 // CountStoredValues returns the number of durable writes and blocks.
 func (n *Node) CountStoredValues() int { return len(n.writes) + len(n.blocks) }
 
+// SendEarly takes the engine's output, and releases only the messages whose prerequisites are durable.
+func (n *Node) SendEarly() {
+	if n.Engine == nil {
+		return
+	}
+	n.unpersisted = append(n.unpersisted, n.Engine.TakeOutput())
+	last := &n.unpersisted[len(n.unpersisted)-1]
+	last.Messages = slices.DeleteFunc(last.Messages, func(message global.Message) bool {
+		isPrerequisite := func(write global.Write) bool { return write.GetID() == *message.Prerequisite }
+		if message.Prerequisite == nil || slices.ContainsFunc(n.unpersisted, func(output global.Output) bool {
+			return slices.ContainsFunc(output.Writes, isPrerequisite)
+		}) {
+			return false
+		}
+		n.releaseMessage(message)
+		return true
+	})
+}
+
 // Persist takes the engine's output, stores it and releases its messages.
 func (n *Node) Persist() {
 	if n.Engine == nil {
 		return
 	}
-	output := n.Engine.TakeOutput()
+	for _, output := range append(n.unpersisted, n.Engine.TakeOutput()) {
+		n.persistOutput(output)
+	}
+	n.unpersisted = nil
+}
+
+func (n *Node) persistOutput(output global.Output) {
 	for _, write := range output.Writes {
-		n.writes[writeKey{write.Slot, write.Key}] = write.Value
+		n.writes[write.GetID()] = write.Value
 	}
 	for _, block := range output.Blocks {
 		n.requireHeld(block)

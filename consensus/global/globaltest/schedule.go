@@ -130,6 +130,10 @@ func (s *schedule) proposeBlock(node *Node) {
 		}
 	}
 	node.ProposeData(data)
+	node.SendEarly()
+	if s.random.IntN(8) == 0 {
+		node.Restart()
+	}
 }
 
 // deliverPacket delivers one packet, usually one of the oldest.
@@ -151,6 +155,8 @@ func (s *schedule) deliverPacket() {
 		s.Deliver(packet)
 		if s.random.IntN(4) > 0 {
 			packet.To.Persist()
+		} else {
+			packet.To.SendEarly()
 		}
 		return
 	}

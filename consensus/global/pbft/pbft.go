@@ -55,6 +55,9 @@ func (p *protocol) AdvanceSlot(slot *bft.Slot) {
 // verified the selection.
 func (p *protocol) AdvanceView(*bft.Selection) { p.engine.ActivateView(nil) }
 
+// NeedsProposerSignature is false, because a claim is proved by its lock alone.
+func (p *protocol) NeedsProposerSignature() bool { return false }
+
 func (p *protocol) ProveClaim(slot *bft.Slot) []byte { return slot.Lock }
 
 func (p *protocol) CheckClaim(claim bft.Claim, proof []byte) error {

@@ -6,12 +6,12 @@
 //
 // Invariants:
 //
-//   - A vote, report or selection is written in the Output that first sends it,
-//     and a restarted engine restores it, so no key signs two digests for one
-//     statement.
+//   - A vote, report or selection is written no later than in the Output that
+//     first sends it, and a restarted engine restores it, so no member sends two
+//     digests for one statement.
 //   - A member votes only in its current view, and only in the window above its
 //     certified slot. A certificate that permits the vote is durable with it.
-//   - A member votes for a new block only in an Output that stores it. So an
+//   - A member votes for a new block only in or after an Output that stores it. So an
 //     honest member holds each block that a view change selects, and the view
 //     change itself waits for no block.
 //   - The stored report holds every claim from earlier views. Per-slot writes
@@ -40,6 +40,9 @@ type Protocol interface {
 	// restart, and after each endorsement. It calls Engine.ActivateView once
 	// votes in this view can be proved later.
 	AdvanceView(selection *Selection)
+	// NeedsProposerSignature reports whether a vote is of use only with the
+	// signature of its proposal. Otherwise proposals are announced.
+	NeedsProposerSignature() bool
 	// ProveClaim returns the proof that binds this member to the slot's proposal
 	// in the current view, or nil if it is not bound.
 	ProveClaim(slot *Slot) []byte
@@ -177,6 +180,8 @@ func (e *Engine) Receive(from int, data []byte) error {
 	switch message := message.(type) {
 	case Proposal:
 		return e.receiveProposal(from, message)
+	case Announcement:
+		return e.receiveAnnouncement(from, message)
 	case Vote:
 		return e.receiveVote(from, message)
 	case Complaint:

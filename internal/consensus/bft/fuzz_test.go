@@ -36,6 +36,7 @@ func addMessageSeeds(f *testing.F, addSeed func(engineIndex, sender uint8, data 
 		})
 	}
 	addSeed(0, 0, bft.Complaint{NextView: 1<<64 - 1}.Encode())
+	addSeed(0, 1, bft.Announcement{View: 1, Block: global.BlockID{Slot: 2}}.Encode())
 	addSeed(0, 0, bft.ResendRequest{View: 1}.Encode())
 }
 

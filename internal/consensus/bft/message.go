@@ -33,6 +33,7 @@ const (
 	typeViewChange
 	typeNewView
 	typeResendRequest
+	typeAnnouncement
 )
 
 // Message is one of the message types of this file. Its encoding is the
@@ -64,6 +65,18 @@ func (p Proposal) Encode() []byte {
 	return append(append(buffer, p.Block.Digest[:]...), p.Signature[:]...)
 }
 
+// Announcement names the block that the proposer of View is about to propose.
+type Announcement struct {
+	View  uint64
+	Block global.BlockID
+}
+
+// Encode implements Message.
+func (a Announcement) Encode() []byte {
+	buffer := codec.AppendUint(codec.AppendUint(startMessage(typeAnnouncement), a.View), a.Block.Slot)
+	return append(buffer, a.Block.Digest[:]...)
+}
+
 // Vote is a signed KindVote, KindCommit or KindEndorsement.
 type Vote struct {
 	Kind      consortium.StatementKind
@@ -73,6 +86,7 @@ type Vote struct {
 	Signature consortium.Signature
 	// ProposerSignature is present in a KindVote only. With it each vote relays
 	// the proposal, and members that received different ones obtain evidence.
+	// It is zero in a reserved vote that was restored.
 	ProposerSignature consortium.Signature
 }
 
@@ -230,6 +244,10 @@ func DecodeMessage(data []byte) (Message, error) {
 		reader.ReadInto(proposal.Block.Digest[:])
 		reader.ReadInto(proposal.Signature[:])
 		message = proposal
+	case typeAnnouncement:
+		announcement := Announcement{View: reader.ReadUint(), Block: global.BlockID{Slot: reader.ReadUint()}}
+		reader.ReadInto(announcement.Block.Digest[:])
+		message = announcement
 	case typeVote:
 		message = readVote(reader)
 	case typeComplaint:

@@ -23,6 +23,11 @@ type Round struct {
 	// Lock is the proof that was stored with this member's commit vote.
 	Lock []byte
 
+	// isAnnounced makes digest that of the announced block, until hasProposal holds.
+	isAnnounced bool
+	// reservedVote is the stored vote for that block, or nil.
+	reservedVote *Vote
+
 	hasProposal       bool
 	digest            consortium.Hash
 	proposerSignature consortium.Signature
@@ -97,7 +102,9 @@ func (e *Engine) Propose(digest consortium.Hash) error {
 	case !e.CanPropose():
 		return fmt.Errorf("member %d has no free slot to propose in, in view %d", e.self, e.view)
 	}
-	e.proposeBlock(e.getSlot(e.getHighestSlot()+1), digest)
+	slot := e.getSlot(e.getHighestSlot() + 1)
+	e.announceProposal(global.BlockID{Slot: slot.number, Digest: digest})
+	e.proposeBlock(slot, digest)
 	return nil
 }
 
@@ -117,7 +124,12 @@ func (e *Engine) receiveProposal(from int, proposal Proposal) error {
 		return nil
 	}
 	if slot.hasProposal {
-		return e.addVote(&slot.Votes, from, proposal.convertToVote(), signatureUnchecked)
+		isFirst := slot.Votes.getEntry(from) == nil // as after the restore of a reserved vote
+		err := e.addVote(&slot.Votes, from, proposal.convertToVote(), signatureUnchecked)
+		if isFirst {
+			e.advanceSlot(slot)
+		}
+		return err
 	}
 	err := e.adoptProposal(from, slot, proposal)
 	slot.isRefused = err != nil
@@ -143,6 +155,7 @@ func (e *Engine) adoptProposal(from int, slot *Slot, proposal Proposal) error {
 	for member := range e.members {
 		e.compareWithProposal(slot, member)
 	}
+	e.sendReservedVote(slot)
 	e.advanceSlot(slot)
 	return nil
 }
@@ -150,9 +163,10 @@ func (e *Engine) adoptProposal(from int, slot *Slot, proposal Proposal) error {
 // compareWithProposal accuses the proposer if member voted for another
 // proposal than the one that this engine received.
 func (e *Engine) compareWithProposal(slot *Slot, member int) {
-	if entry := slot.Votes.getEntry(member); entry != nil && slot.hasProposal && entry.Digest != slot.digest {
-		proposer := e.GetProposer(e.view)
-		e.accuseMember(proposer, slot.Votes.getEntry(proposer), entry.Digest, entry.ProposerSignature)
+	proposer := e.GetProposer(e.view)
+	entry, proposal := slot.Votes.getEntry(member), slot.Votes.getEntry(proposer)
+	if entry != nil && proposal != nil && entry.Digest != proposal.Digest && entry.relaysProposal() {
+		e.accuseMember(proposer, proposal, entry.Digest, entry.ProposerSignature)
 	}
 }
 
@@ -177,7 +191,7 @@ func (e *Engine) receiveVote(from int, vote Vote) error {
 	}
 	switch {
 	case vote.Kind != KindVote:
-	case !slot.hasProposal && !e.isProposer():
+	case !slot.hasProposal && !e.isProposer() && vote.relaysProposal():
 		block := global.BlockID{Slot: vote.Slot, Digest: vote.Digest}
 		return e.adoptProposal(from, slot, Proposal{View: vote.View, Block: block, Signature: vote.ProposerSignature})
 	case vote.Digest == slot.digest:
@@ -191,6 +205,7 @@ func (e *Engine) receiveVote(from int, vote Vote) error {
 
 func (e *Engine) advanceSlot(slot *Slot) {
 	if !slot.hasProposal {
+		e.reserveVote(slot)
 		return
 	}
 	isHeld := e.requestBlock(slot)
@@ -234,6 +249,12 @@ func (e *Engine) voteForProposal(slot *Slot) {
 		slot.proposerSignature, vote.ProposerSignature = vote.Signature, vote.Signature
 	}
 	slot.hasVoted = true
+	e.storeVote(slot, vote)
+	e.sendVote(global.Broadcast, slot)
+}
+
+// storeVote outputs the writes of this member's KindVote, and its block.
+func (e *Engine) storeVote(slot *Slot, vote Vote) {
 	e.highestSlot = max(e.highestSlot, slot.number)
 	if slot.number > e.durableSlot+e.window {
 		e.writeCertificate()
@@ -242,7 +263,6 @@ func (e *Engine) voteForProposal(slot *Slot) {
 		e.output.Blocks = append(e.output.Blocks, slot.getBlockID())
 	}
 	e.writeVote(keyVote, vote, nil)
-	e.sendVote(global.Broadcast, slot)
 }
 
 func (e *Engine) sendVote(to int, slot *Slot) {

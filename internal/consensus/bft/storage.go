@@ -20,7 +20,7 @@ const (
 	keySelection              // the view, then a Selection
 	keyViewProof              // the view, then the argument of ActivateView
 	// In the slot of the vote:
-	keyVote   // a KindVote
+	keyVote   // a KindVote; a reserved one has no ProposerSignature
 	keyCommit // a KindCommit, then its lock
 )
 
@@ -170,8 +170,10 @@ func (e *Engine) restoreVote(reader *codec.Reader) {
 		}
 		e.highestSlot = max(e.highestSlot, vote.Slot)
 		e.addVerifiedVote(&slot.Votes, e.self, vote)
-		vote.Signature = vote.ProposerSignature
-		e.addVerifiedVote(&slot.Votes, e.GetProposer(e.view), vote)
+		if vote.relaysProposal() {
+			vote.Signature = vote.ProposerSignature
+			e.addVerifiedVote(&slot.Votes, e.GetProposer(e.view), vote)
+		}
 	case vote.Kind == KindCommit && slot.hasVoted && slot.digest == vote.Digest && len(lock) > 0:
 		slot.Lock = lock
 		e.addVerifiedVote(&slot.Commits, e.self, vote)

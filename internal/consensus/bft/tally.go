@@ -170,9 +170,14 @@ func (e *Engine) CheckSignatures(signatures []byte, kind consortium.StatementKin
 
 // castVote signs vote in the current view, counts it and returns it.
 func (e *Engine) castVote(tally *Tally, vote Vote) Vote {
+	vote = e.signVote(vote)
+	e.addVerifiedVote(tally, e.self, vote)
+	return vote
+}
+
+func (e *Engine) signVote(vote Vote) Vote {
 	vote.View = e.view
 	vote.Signature = e.signer.Sign(vote.GetStatement(e.getEpoch()))
-	e.addVerifiedVote(tally, e.self, vote)
 	return vote
 }
 

@@ -162,7 +162,7 @@ func (w *world) dropRecord(target *node) func() {
 // messageClasses holds predicates that each select one step of the protocol.
 var messageClasses = []func(wire.Message) bool{
 	hasEngineType[bft.Proposal], hasEngineType[bft.Vote], hasEngineType[bft.Complaint], hasEngineType[bft.ViewChange],
-	hasEngineType[bft.NewView],
+	hasEngineType[bft.NewView], hasEngineType[bft.Announcement],
 	func(message wire.Message) bool { return message.Kind == wire.KindBatch },
 	func(message wire.Message) bool { return message.Kind == wire.KindAcknowledgement },
 	func(message wire.Message) bool { return message.Kind == wire.KindOutline },

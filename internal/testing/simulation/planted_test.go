@@ -30,7 +30,11 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	{
 		name: "vote sent before it is durable", file: "internal/agent/record_log.go", promise: "P8",
-		original: "if l.engineSequence <= l.acceptedSequence {", replacement: "if true {",
+		original: "if sequence <= l.acceptedSequence {", replacement: "if true {",
+	},
+	{
+		name: "reserved vote sent before it is durable", file: "internal/agent/record_log.go", promise: "P8",
+		original: "sequence = l.findLastWrite(*message.Prerequisite)", replacement: "sequence = 0",
 	},
 	{
 		name: "quorum of n - 2f in pbft", file: "consensus/global/pbft/pbft.go", promise: "P4",

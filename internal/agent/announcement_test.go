@@ -1,0 +1,89 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func isAnnouncement(message wire.Message) bool {
+	_, isAnnounced := decodeEngineMessage(message).(bft.Announcement)
+	return isAnnounced
+}
+
+func TestAnnouncementsSaveOneCommitUnderLoad(t *testing.T) {
+	t.Parallel()
+	measureMedian := func(filter func(from, to int, message wire.Message) bool) time.Duration {
+		n := newVoterNetwork(t, 4, oneContinent)
+		n.filter = filter
+		defer n.checkChains()
+		return n.newUnevenLoad(1000).run(time.Second).median
+	}
+	unannounced := measureMedian(func(_, _ int, message wire.Message) bool { return !isAnnouncement(message) })
+	require.InDelta(t, unannounced-4*time.Millisecond, measureMedian(nil), float64(time.Millisecond))
+}
+
+// The successor has only one of the announced batches at first, so it orders the other one in a later slot.
+func TestProposerThatLosesAnAnnouncedProposalIsKept(t *testing.T) {
+	t.Parallel()
+	n := newVoterNetwork(t, 4, oneContinent)
+	proposer := n.companies[0]
+	proposer.dropRecord = func([]byte) bool { return true }
+	n.companies[1].submit(1)
+	n.companies[2].submit(1)
+	n.runFor(40 * time.Millisecond)
+	require.Zero(t, n.companies[3].progress.Executed.Slot)
+
+	proposer.dropRecord = nil
+	n.companies[2].getLink(proposer).delay += 15 * time.Millisecond
+	proposer.stopAgent()
+	proposer.startAgent()
+	n.requireSettled(200 * time.Millisecond)
+	require.EqualValues(t, 2, proposer.progress.Executed.Slot)
+	n.requireView(0)
+	n.checkChains()
+}
+
+// injectAnnouncement is injectProposal for an announcement.
+func (c *company) injectAnnouncement(slot uint64, block ledger.Block) {
+	c.injectBlock(slot, block, bft.Announcement{Block: wire.NewOutline(c.Config, slot, block).Block})
+}
+
+func TestProposerThatOnlyAnnouncesIsReplaced(t *testing.T) {
+	t.Parallel()
+	n := newVoterNetwork(t, 4, oneContinent)
+	n.companies[0].isFaulty = true
+	n.filter = func(from, _ int, message wire.Message) bool {
+		return from != 0 || message.Kind != wire.KindEngine || isAnnouncement(message)
+	}
+	n.companies[2].submit(1)
+	n.requireSettled(time.Second)
+	n.requireView(1)
+	n.checkChains()
+}
+
+func TestAnnouncementsCannotPutABatchIntoTheLogsAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	n := newVoterNetwork(t, 4, oneContinent)
+	proposer, voter := n.companies[0], n.companies[1]
+	const payloadBytes = 20_000
+	largeBatch, storedCount := proposer.signBatch(100, 1, payloadBytes), 0
+	voter.dropRecord = func(record []byte) bool {
+		storedCount += len(record) / payloadBytes
+		return false
+	}
+	for slot := uint64(1); slot <= 6; slot++ {
+		blockTime := wallEpoch.Add(n.now).UnixMilli()
+		proposer.injectAnnouncement(slot, ledger.Block{Time: blockTime, Batches: []ledger.Batch{largeBatch}})
+		n.runFor(20 * time.Millisecond)
+		proposer.injectProposal(slot, ledger.Block{Time: blockTime, Batches: []ledger.Batch{proposer.signBatch(slot, 1, 1)}})
+		n.runFor(20 * time.Millisecond)
+	}
+	require.GreaterOrEqual(t, voter.progress.Executed.Slot, uint64(5))
+	require.Equal(t, 2, storedCount)
+}

@@ -1,0 +1,37 @@
+# Announced proposals
+
+## Problem
+
+A proposal is the proposer's vote, so [P8](../docs/guarantees.md#p8-a-company-never-contradicts-its-votes) lets it leave only after the proposer's commit. Each voter then commits its own vote.
+The first of those commits was 6 ms of a handoff's 113 in [the cloud case](stages.md#where-the-time-goes-in-the-cloud-case), and is not part of its limit.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Send the signed proposal at once | Unsafe. If the write is lost, the successor signs another block for that slot, which is evidence against an honest company |
+| The proposer first commits a lease on its view, and a successor never proposes under it | Not built. It needs a new signed statement and a rule version, and each crash of the proposer's leader costs a view change |
+| Voters vote on an unsigned proposal | Not built. An equivocating proposer leaves no evidence, and a lost write stalls its slot until a view change |
+| **The proposer announces the block, and voters store their votes but send them only with the signed proposal** | Chosen. The two commits overlap, and what is signed and sent is unchanged |
+
+The announcement and the signed proposal leave one commit apart, and travel equally long. So the proposal arrives when the voter's own commit ends.
+
+## Hard cases
+
+| Case | Rule |
+|---|---|
+| The proposer's write is lost, and its successor proposes another block | A voter replaces its reserved vote, which has never left. No view change is needed |
+| The voter's leader changes | Its successor cannot know whether the vote has left. It treats it as sent, and resends it without the proposer's signature. Such a vote counts, but relays no proposal |
+| `fastbft` proves a claim with the proposer's signature, which a restored vote would lack | `fastbft` has no announcements |
+| A vote waited for every earlier record, and with overlapping slots one is nearly always in flight | A message can name the one write that it needs, in `global.Message.Prerequisite` |
+| A leader that is cut off from its company would announce a whole window | An announcement waits for the write of the previous proposal |
+| The successor puts an announced batch into a later slot, which voters refused as a repetition | A batch of a replaced block may move, but only once. Otherwise a liar could fill the logs without using a quota |
+| A time floor is raised between the reservation and the vote | A reserved vote counts in `HighestSlot`, so the company is not idle and raises no floor |
+| Commits suddenly took 250 ms, and the slot's timer, which the announcement now started, replaced an honest proposer | That timer starts again with the signed proposal |
+| A proposer only announces | The batch and the slot time out as before |
+
+The agent drops announcements from a round trip of 80 ms on, and on congested links. They cost the proposer one more frame to each voter.
+
+## Gain
+
+@GAIN@
