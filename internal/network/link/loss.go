@@ -10,6 +10,9 @@ const (
 	// maxBaseLossRate is the most loss that is taken for random.
 	maxBaseLossRate = 0.05
 	baseLossWeight  = 3
+	// A path is lossless after losslessSegmentCount segments without a retransmission. Whatever its loss rate, under one
+	// segment in 2,700 is then both lost and sent during such a period.
+	losslessSegmentCount = 1000
 )
 
 // SegmentCounts counts the TCP segments that connections have sent.
@@ -25,10 +28,17 @@ type lossMeter struct {
 	baseRate float64
 	// isExcessive and isHeavy describe the last sample. Heavy loss is excessive whatever the base.
 	isExcessive, isHeavy bool
+	// deliveredCount counts the segments since the last retransmission.
+	deliveredCount uint64
 }
+
+func (m *lossMeter) isLossless() bool { return m.deliveredCount >= losslessSegmentCount }
 
 // addSegments reports whether a second excessive sample in a row is complete. One alone can be a pause of the path.
 func (m *lossMeter) addSegments(segments SegmentCounts, isLoadLow bool) (isCongested bool) {
+	if m.deliveredCount += uint64(segments.SentCount); segments.RetransmittedCount > 0 {
+		m.deliveredCount = 0
+	}
 	m.segments.SentCount += segments.SentCount
 	m.segments.RetransmittedCount += segments.RetransmittedCount
 	if m.segments.SentCount < lossSampleCount {

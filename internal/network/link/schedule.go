@@ -106,13 +106,13 @@ func (s *Session) getFreeWindowBytes(class Class) int {
 }
 
 // findChunkToCopy returns a chunk that should go on a second connection, or nil. A chunk is copied at once while
-// bandwidth is plentiful, and otherwise only when its acknowledgement is overdue.
+// bandwidth is plentiful and the path may lose packets, and otherwise only when its acknowledgement is overdue.
 func (s *Session) findChunkToCopy(now time.Duration, class Class) *sentChunk {
 	if !s.IsLong() {
 		return nil
 	}
 	sender := &s.senders[class]
-	if s.hasBandwidthForCopies(now, class) {
+	if s.hasBandwidthForCopies(now, class) && !s.window.loss.isLossless() {
 		if chunk := sender.findRecentChunk(now - s.roundTrip.minimum/4); chunk != nil {
 			return chunk
 		}

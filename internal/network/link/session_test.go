@@ -66,6 +66,26 @@ func TestCopyGoesOnAnotherConnectionAndOnlyOnce(t *testing.T) {
 	require.False(t, session.HasPacket(time.Hour, Payload))
 }
 
+func TestOnlyOverdueChunksAreCopiedWhileThePathLosesNothing(t *testing.T) {
+	session := newTestSession()
+	sendChunk := func(now time.Duration) (isCopied bool) {
+		require.NoError(t, session.Enqueue(now, Payload, []byte("batch")))
+		_, isTaken := session.TakePacket(now, Payload, 0, MaxPacketBytes)
+		require.True(t, isTaken)
+		_, isCopied = session.TakePacket(now, Payload, 1, MaxPacketBytes)
+		return isCopied
+	}
+	session.AddSegments(0, SegmentCounts{SentCount: losslessSegmentCount - 1})
+	require.True(t, sendChunk(0))
+	session.AddSegments(0, SegmentCounts{SentCount: 1})
+	require.False(t, sendChunk(0))
+	overdueAt := session.getOverdueDelay() + time.Millisecond
+	_, isCopied := session.TakePacket(overdueAt, Payload, 1, MaxPacketBytes)
+	require.True(t, isCopied)
+	session.AddSegments(overdueAt, SegmentCounts{SentCount: 1, RetransmittedCount: 1})
+	require.True(t, sendChunk(overdueAt))
+}
+
 func FuzzReceivePackets(f *testing.F) {
 	f.Add(byte(Control), encodePacket(Control, packet{flags: 0xff, data: []byte("vote")}), []byte{0})
 	f.Add(byte(Bulk), encodePacket(Bulk, packet{flags: flagChunk, sequence: 1}), encodePacket(Bulk, packet{flags: 3}))
