@@ -34,4 +34,14 @@ The agent drops announcements from a round trip of 80 ms on, and on congested li
 
 ## Gain
 
-@GAIN@
+Alternating runs on one machine, with the [method of the pacing](queueing-pacing.md#problem), after that change. Runs with over a stolen core are left out. A pair is the private and the handoff median in ms.
+
+| Case | Before | Announced | Cores |
+|---|---|---|---|
+| Cloud | 12.0 / 113, 11.5 / 109 | 12.2 / 107, 10.8 / 103 | 14.5 in both |
+| Cloud, in memory | 6.7 / 91, 6.5 / 90 | 6.5 / 86, 6.6 / 85 | 16.8, and 17.0 |
+| The machine's disk, no delays | 9.5 / 49, 8.3 / 43 | 9.0 / 43, 8.1 / 39 | 13.5, and 13.3 |
+| The same at 300,000 writes a second | 18.3 / 88, 16.9 / 86 | 17.8 / 80, 16.9 / 75 | 19.8 in both |
+| 31 x 1 in memory, cloud, 10,000 a second | 8.5 / 129 | 8.4 / 123 | 21 in both |
+
+`proposal` loses the proposer's commit, and `vote_commit` gains about 1 ms, because it ends with the slower of two commits.

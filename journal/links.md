@@ -93,3 +93,16 @@ Four segments for each connection would suffice for CUBIC's window. But both cop
 delays a slot. Up to ten members all 32 stay open, because opening 14 more takes about 2 s between continents, and a burst would wait for them.
 
 A connection that has been surplus for 15 to 30 s is retired: the dialer sends a last frame, the other end answers with its own, and only then is it closed, so the session loses nothing.
+
+## No copies on a lossless path
+
+At the cloud case's 20 ms, every vote and batch went twice although no packet was ever lost. A link now copies at once only until 1,000 segments in a row have needed no retransmission, and again after the next one.
+Overdue chunks are copied as before. By calculation, a path with 0.5% loss is without copies for 0.7% of its segments; that was not measured on a real path.
+
+Alternating runs on one machine, with the [method of the pacing](queueing-pacing.md#problem). A pair is the private and the handoff median in ms.
+
+| Case | Always | Only after a loss | Cores |
+|---|---|---|---|
+| Cloud | 12.2 / 107, 10.8 / 103 | 11.8 / 104, 10.5 / 99 | 14.6, and 14.0 |
+| Cloud, in memory | 6.5 / 86, 6.6 / 85 | 6.5 / 84, 6.3 / 84 | 17.0, and 16.5 |
+| 31 x 1 in memory, cloud, 10,000 a second | 8.4 / 123 | 7.2 / 113 | 21.0, and 19.2 |

@@ -116,7 +116,8 @@ later ones, where the disk writes' p99 rose in two of four pairs of runs.
 A flush under a steady load still competes with the commits, since it has no budget of disk time.
 
 **The first second has another cause.** Its handoff p99 is 390 to 510 ms, and the table of a run of 1 s has the excess in `preparation`. An idle node's lease on the encryption keys has expired, so its first custody
-operations wait for an empty batch to be certified. That is not changed.
+operations wait for an empty batch to be certified. That is not changed: a payload is readable once its batch is broadcast, so a node must know before it encrypts that no reader's key was replaced.
+Only a renewal while idle would avoid the wait, at one empty batch of each company every second or so.
 
 ## The generator's first ten seconds
 
