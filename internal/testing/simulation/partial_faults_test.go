@@ -95,6 +95,8 @@ type timedWrite struct {
 	*request
 	isShared           bool
 	startTime, endTime time.Duration
+	// refusingNode has refused the last attempt. Like the SDK, the client then tries another one.
+	refusingNode *node
 }
 
 func (s *faultSchedule) cutOff(companies ...*company) (end func()) {
@@ -120,7 +122,7 @@ func (s *faultSchedule) sendWrites(sender *company) {
 
 func (s *faultSchedule) sendWrite(write *timedWrite) {
 	p := drawItem(s.world, slices.DeleteFunc(slices.Clone(write.company.nodes),
-		func(n *node) bool { return n == s.impairedNode })).process
+		func(n *node) bool { return n == s.impairedNode || n == write.refusingNode })).process
 	p.schedule(meshLatency, func() {
 		respond := p.newResponder(write.request)
 		err := p.service.Submit(write.Request, callTimeout, func(response service.Response, err error) {
@@ -131,6 +133,7 @@ func (s *faultSchedule) sendWrite(write *timedWrite) {
 			}
 		})
 		if err != nil {
+			write.refusingNode = p.node
 			s.schedule(10*time.Millisecond, func() { s.sendWrite(write) })
 		}
 	})
