@@ -72,15 +72,13 @@ type Hardware struct {
 }
 
 // getLimitMs returns the limit of a stage or a step. A commit needs a local round trip and one synced write. The
-// proposer's commit has none, since a lease could replace it.
+// proposer's commit overlaps that of the voters, so it counts only for the proposer's own writes.
 func (h Hardware) getLimitMs(limited stage.Stage) float64 {
 	switch limited {
-	case stage.Commit, stage.VoteCommit, stage.SecondVoteCommit, stage.WeaveCommit:
+	case stage.Commit, stage.OwnProposal, stage.VoteCommit, stage.SecondVoteCommit, stage.WeaveCommit:
 		return h.LocalRoundTripMs + h.DiskWriteMs
-	case stage.Proposal:
+	case stage.Proposal, stage.ProposalExchange:
 		return h.ConsortiumRoundTripMs
-	case stage.ProposalExchange:
-		return h.ConsortiumRoundTripMs + h.getLimitMs(stage.VoteCommit)
 	case stage.VoteExchange, stage.SecondVoteExchange, stage.Certificate:
 		return h.ConsortiumRoundTripMs / 2
 	case stage.LogSync, stage.DiskWrite:
@@ -186,7 +184,8 @@ func (t *stageTable) summarizeScope(group string, hardware Hardware, rateByCompa
 	for current := range stage.FirstStep {
 		if row, hasSamples := summarize(current.String(), stage.Dispatch.String()); hasSamples {
 			row.LimitMs = roundFigure(hardware.getLimitMs(current))
-			if rows = append(rows, row); current != stage.ProposalExchange { // The total is that of the other companies.
+			rows = append(rows, row)
+			if current != stage.OwnProposal && current != stage.ProposalExchange { // The total is that of the other companies.
 				totalLimitMs += row.LimitMs
 			}
 		}
