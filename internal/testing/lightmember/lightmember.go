@@ -25,6 +25,9 @@ const (
 	relayTimeout = 2 * time.Second
 	idleTimeout  = 12 * time.Second
 	refusalDelay = 100 * time.Millisecond
+	// relayTimeout doubles with each move, up to maxBackoffExponent times, until the member has no pending batch and a
+	// valid delivery. Otherwise the handshakes of thousands of members would keep the voters overloaded.
+	maxBackoffExponent = 4
 )
 
 // Options configure a Member. Its functions are called by Run.
@@ -65,7 +68,9 @@ type Member struct {
 	// The remaining fields belong to Run.
 	dialer     *transport.RelayDialer
 	voterIndex int
-	timer      *time.Timer
+	// moveCount counts the changes of the voter since the last progress.
+	moveCount int
+	timer     *time.Timer
 	// lastBatchNumber is that of the last batch record. isCurrent reports that a delivery has been complete.
 	lastBatchNumber uint64
 	isCurrent       bool
@@ -155,10 +160,16 @@ func (m *Member) getVoter() string {
 
 func (m *Member) selectNextVoter() {
 	m.voterIndex++
+	m.moveCount++
 	m.dialer.SelectVoters([]string{m.getVoter()})
 	m.dialer.SetVoters(m.getConfig().Members)
 	m.repeatRequests() // The only voter keeps its connection.
-	m.timer.Reset(relayTimeout)
+	m.restartRelayTimeout()
+}
+
+func (m *Member) restartRelayTimeout() {
+	timeout := relayTimeout << min(max(m.moveCount-1, 0), maxBackoffExponent)
+	m.timer.Reset(timeout + rand.N(timeout/2))
 }
 
 func (m *Member) repeatRequests() {
@@ -185,7 +196,7 @@ func (m *Member) signPending() {
 
 func (m *Member) sendPending() {
 	m.send(wire.KindBatch, m.pending.encoded)
-	m.timer.Reset(relayTimeout)
+	m.restartRelayTimeout()
 }
 
 func (m *Member) subscribe() {
@@ -244,6 +255,9 @@ func (m *Member) acceptDelivery(delivery *view.Delivery) error {
 		if m.pending != nil {
 			m.advancePending(record.Index, entry)
 		}
+	}
+	if m.pending == nil {
+		m.moveCount = 0
 	}
 	return nil
 }
