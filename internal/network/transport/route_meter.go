@@ -22,7 +22,8 @@ const (
 type routeMeter struct {
 	// samples are those of the last routeWindow, oldest first.
 	samples []routeSample
-	// requestTime is that of the first probe since the last answer, or zero. isLarge describes the last probe.
+	// requestTime is that of the first probe since the last answer, or zero. isLarge reports that probes have been
+	// large since then.
 	requestTime time.Time
 	isLarge     bool
 	answerTime  time.Time
@@ -35,9 +36,10 @@ type routeSample struct {
 }
 
 func (m *routeMeter) recordRequest(now time.Time, isLarge bool) {
-	if m.isLarge = isLarge; m.requestTime.IsZero() {
-		m.requestTime = now
+	if m.requestTime.IsZero() {
+		m.requestTime, m.isLarge = now, false
 	}
+	m.isLarge = m.isLarge || isLarge
 }
 
 // recordAnswer takes the time at which the answered probe was sent. An earlier one may have been lost.
@@ -133,6 +135,10 @@ func (l *Link) SetLargeProbes(areLarge bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if areLarge && !p.areProbesLarge {
+		// An unanswered small probe gets the longer timeout too, so that all nodes notice an outage at about one time.
+		for _, route := range p.routes {
+			route.isLarge = route.isLarge || route.isReachable(time.Now())
+		}
 		close(p.largeProbes)
 		p.largeProbes = make(chan struct{})
 	}

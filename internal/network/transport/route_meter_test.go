@@ -86,3 +86,23 @@ func TestRouteLimitCoversAnUnansweredProbeAndAnOutage(t *testing.T) {
 	}
 	requireRoute(roundTrip, roundTrip, roundTrip)
 }
+
+// If the leader counted as cut off before the other nodes, an outage of other companies would move the leadership.
+func TestOutageEndsTheReachabilityAtOneTimeWhicheverProbeIsLost(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		companies := newTestConsortium(t, useNetwork(newMemoryNetwork(1, memoryPath{delay: time.Millisecond})))
+		early, late := companies.startNode(carrierIndex, "node1"), companies.startNode(carrierIndex, "node2")
+		companies.startNode(portIndex, "node1")
+		time.Sleep(2*time.Second + 123*time.Microsecond)
+		early.setPath(memoryPath{delay: time.Hour})
+		time.Sleep(probeInterval + time.Millisecond)
+		late.setPath(memoryPath{delay: time.Hour})
+		early.link.SetLargeProbes(true)
+		late.link.SetLargeProbes(true)
+		for _, expectedCount := range []int{1, 0} {
+			time.Sleep(2*probeTimeout + time.Second + time.Millisecond)
+			require.Len(t, early.link.ListReachableCompanies(), expectedCount)
+			require.Len(t, late.link.ListReachableCompanies(), expectedCount)
+		}
+	})
+}
