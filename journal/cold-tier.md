@@ -28,6 +28,10 @@ without the rows from before the *previous* export. The node that receives a req
 A checkpoint is the private index at the end of an export, not a digest of its tables. So it survives a revision, and the chain needs no new kind of entry.
 The price is that a rebuild trusts the tables, which are authenticated, and which each full audit compares with a replay.
 
+The indexes of disclosures and of views take their positions from the shared chain. A company that has skipped entries keeps its rows from before the last skip local,
+because it could not derive them again. A rewind takes the abandoned ids from the request journal, and `backup verify` compares only the local records if the archive has deleted the backup's tables.
+So neither needs a table.
+
 For erasure: a revision takes its rows from the chain, so it omits what a redacted segment omits. Catalogs hold each table's first and last key, and
 are deleted like tables. Attached rows are in the company log and its archived copy, and held rows in the metadata.
 
@@ -35,12 +39,32 @@ are deleted like tables. Attached rows are in the company log and its archived c
 
 `TestColdTierAnswersAsALocalStateDoes` runs three replicas that export, merge, purge, collect garbage, lose power and copy each other's disks, with
 delayed requests, heads and batches, outages, and lost or corrupt objects. A map in the test predicts each outcome, read, scan, history, id and refusal.
-It counts that apply sends no request. Three more tests add rebuilds, restores and a rewind.
+It counts that apply sends no request. Three more tests add rebuilds, restores and a rewind. They find all of 14 planted faults, one of them only since the rebuilt rows are compared one by one.
+
+## Measurements
+
+`scripts/measure-cold-tier 5s 9 5 --rate 44000 --duration 30s --records 6000000 --request-ids 100000 --containers 300000` ran three times on 32 cores at `1121544d`, alternately with `off` in place of `5s`.
+The archive was a local directory, so a store's latency is not included. The largest company ended with 1.8 million private entries, of which over 90% preceded the export before the last.
+
+| | No exports | An export every 5 s |
+|---|---|---|
+| Private p50, ms | 10.7, 10.6, 8.8 | 10.8, 11.7, 9.5 |
+| Private p99, ms | 55, 32, 29 | 48, 47, 29 |
+| Handoff p99, ms | 307, 154, 149 | 315, 301, 140 |
+| Cores of all nodes | 15.9, 15.2, 14.8 | 15.8, 15.7, 15.8 |
+| State of a node, including containers and dated ids, MiB | 96, 87, 87 | 39, 49, 47, plus 3 of filters |
+| An empty node is ready, s | 2.5, 2.3, 2.1 | 1.8, 1.8, 1.8 |
+
+The latencies vary more between runs than between the settings. No run has lasted long enough for the filters to leave the page cache. A lookup reads one page for each run
+whose key range has the key, because the filters of several runs are not interleaved.
 
 ## What went wrong
 
 - The first model used a replica that purges nothing as its reference. Since every replica hides the same rows, that would have checked nothing.
 - A corrupt catalog at the horizon made each collection fail. It now deletes nothing until the horizon has moved.
+- If that catalog was missing instead, the collection deleted tables that later heads still named. The model showed it about once in 130 runs.
+  It now also reads the next sequence's catalogs, and deletes nothing without any.
+- The model required that half of the rows were purged. That share depended on the timing of flushes, and failed on a loaded machine. It now forces exports and requires all.
 - With a hung store, an increment read its row on the goroutine of the client's stream. The SDK took the 2 s of silence for a failed node, and a batch
   with an unanswered attempt cannot be divided, so its other writes waited for the whole outage. Increments of archived values had the same fault.
   Both now wait in the background, and after one timeout all reads of rows fail at once until a probe is answered.
