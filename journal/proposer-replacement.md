@@ -124,3 +124,16 @@ With ten of 31 voters faulty and the first four proposers among them, the first 
 The last row remains: a liar that shows nothing before its turn costs a timeout, 1.5 s. Only the [shuffled order](proposer-order.md) makes four of them in a row unlikely.
 
 On real processes, with 13 voters, those round trips and 1,000 handoffs a second, killing four companies with the proposer paused the others for 0.9 s, in one run. A planned move of one company's leader raised the worst p99 of its 3 s from about 470 to 643 ms.
+
+## Half a timeout for a successor
+
+A successor's work is known and due when its view starts. The first f - 2 after a certificate now get half of the timeout to start the view and to order the batches that they inherit.
+Later ones get all of it, because the network may be the cause. Longest pause in virtual time between continents, with four proposers in a row that send everything but engine messages:
+
+| Voters | Before | After |
+|---|---|---|
+| 13 | 4.5 s | 3.7 s |
+| 31, of which six more are down | 6.9 s | 4.6 s |
+
+Equivocating and hiding proposers cost what they did. With f - 1 successors, the nine companies of a default consortium would skip an honest one after 150 ms on a busy machine, so they keep the whole timeout.
+The target of 2 s is still missed: each liar costs a view change and at least three round trips.

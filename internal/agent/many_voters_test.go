@@ -245,9 +245,29 @@ func TestFourResponsiveLiarsInARowPauseDistantVotersForUnderTwoSeconds(t *testin
 	n.setMode("", n.listFaultyVoters(4)...)
 	n.withholdEngineMessages()
 	pause := load.run(8 * time.Second).longestPause
-	require.Less(t, pause, 7*time.Second, "each faulty proposer must cost at most one timeout")
+	require.Less(t, pause, 4*time.Second, "the second and the third must cost half a timeout each")
 	n.checkChains()
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, pause, 2*time.Second) })
+}
+
+func TestSuccessorsThatStartTheirViewsButOrderNoWaitingBatchGetHalfATimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n := newVoterNetwork(t, 13, oneContinent)
+	load := n.newUnevenLoad(100)
+	load.run(500 * time.Millisecond)
+	n.setMode("", n.listFaultyVoters(3)[:3]...)
+	n.filter = func(from, _ int, message wire.Message) bool {
+		switch decodeEngineMessage(message).(type) {
+		case bft.Proposal, bft.Announcement:
+			return !n.companies[from].isFaulty
+		}
+		return true
+	}
+	const timeout = 460 * time.Millisecond
+	require.InDelta(t, 2*timeout, load.run(2*time.Second).longestPause, float64(timeout/2))
+	require.EqualValues(t, 3, n.listHonest()[0].core.GetStatus().ViewChangeCount, "the honest successor is kept")
+	n.checkChains()
 }
 
 func TestStallsOfANeededVoterPenalizeNoOrigin(t *testing.T) {

@@ -77,6 +77,8 @@ type proposerMonitor struct {
 	redundancyPenalty int
 	// uncertifiedViewCount is the number of views that have ended since the last certificate.
 	uncertifiedViewCount int
+	// successorNumber is its value at the start of the current view.
+	successorNumber int
 	// longestWait is the longest running turnaround.
 	longestWait time.Duration
 }
@@ -101,6 +103,16 @@ func (m *proposerMonitor) getSilenceTimeout() time.Duration {
 
 func (m *proposerMonitor) getBaseTimeout() time.Duration {
 	return baseTimeout + 6*m.peers.latency.roundTrip + 4*m.peers.latency.commit + 2*m.peers.latency.pacing
+}
+
+// getOpeningTimeout returns the time in which the proposer must start its view and order the batches that it inherits.
+// Its work is then known and due, so the first f - 2 successors get half of the timeout. Among more views without a
+// certificate, the network may be the cause.
+func (m *proposerMonitor) getOpeningTimeout() time.Duration {
+	if m.successorNumber == 0 || m.successorNumber > m.peers.config.FaultCount-2 {
+		return m.getTimeout()
+	}
+	return m.getTimeout() / 2
 }
 
 func (m *proposerMonitor) getDoublingCount() int {
@@ -133,6 +145,7 @@ func (m *proposerMonitor) observeStatus(previous, current global.Status) {
 		m.levels.recordFailure(m.now, previous.Proposer)
 		m.slowUntil, m.redundancyPenalty = 0, 0
 		m.uncertifiedViewCount++
+		m.successorNumber = m.uncertifiedViewCount
 		clear(m.streams)
 		m.startedAt = m.now
 	}
@@ -201,10 +214,11 @@ func (m *proposerMonitor) findSuspicion(state orderingState) string {
 	case hasWork && m.isDown(m.peers.members[state.Proposer], m.getDownTimeout()):
 		return "down"
 	case !state.IsActive:
-		if m.pollDeadline(max(m.startedAt, m.isolated.endedAt) + timeout) {
+		if m.pollDeadline(max(m.startedAt, m.isolated.endedAt) + m.getOpeningTimeout()) {
 			return "view change timed out"
 		}
-	case m.pollDeadline(m.now + timeout - m.longestWait):
+	case m.pollDeadline(m.now + timeout - m.longestWait),
+		m.longestWait == m.now-m.startedAt && m.pollDeadline(m.startedAt+m.getOpeningTimeout()): // an inherited batch
 		return "batch timed out"
 	case !m.idle.isTrue && m.pollDeadline(m.getSlotStartTime(state.decidedSlot+1)+timeout):
 		return "slot timed out"
