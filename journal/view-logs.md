@@ -34,6 +34,7 @@ ordinary certificate covers every view. The [formats](../docs/reference/view-for
 - The first filler of gaps kept the members of logs that had closed, and gave them batch records in the slot that opened the logs again. Seeds 13 and 14 of the model test found it; the first 8 had not.
 - The pages of gaps first took a keyspace that the spooled blocks use, and a rebuild cleared those. The tests of rebuilds found it.
 - A catch-up on a few large records waited a second for each chunk, because their count was that of a live delivery. A new member took 10 s instead of 0.4.
+- Once old pages moved to the archive, a live delivery could wait for it, and all others behind it. Only a fetch reads the archive now.
 - 5,000 light members that changed their voter after a fixed 2 s never all connected: each change is a handshake, and a node admits 200 a second. Their timeout now doubles.
 - The first version copied each changed head three times, and the serving side hashed the tree of roots again. With a test contract, that cost 5.7 and 9.5 µs for each write at 3,000 and 5,000 members. Immutable rows, shared nodes and prefetched writes made it 4.0 and 5.2.
 

@@ -199,7 +199,7 @@ func (s *Server) selectViewAction(
 func (s *Server) sendLiveDelivery(config *consortium.Config, reader *viewlog.Reader, due *dueView) (isSent bool) {
 	size := reader.Certificate.Size
 	limits := viewlog.Limits{
-		StartIndex: size - min(size, maxLiveEntryCount), EndIndex: math.MaxUint64, ChunkBytes: due.chunkBytes,
+		StartIndex: size - min(size, maxLiveEntryCount), EndIndex: math.MaxUint64, IsLocal: true, ChunkBytes: due.chunkBytes,
 	}
 	id := config.GetMemberID(due.session.company.name)
 	delivery, err := s.buildViewDelivery(reader, id, &due.viewSubscription, limits)

@@ -20,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage/viewlog"
 	memberview "github.com/nerova-freight/ledger/internal/view"
 	"github.com/nerova-freight/ledger/internal/view/viewtest"
 	"github.com/nerova-freight/ledger/ledger"
@@ -82,12 +83,15 @@ func newViewServerOn(t testing.TB, voters *viewtest.Consortium) *viewServer {
 	s := &viewServer{Consortium: voters, manualScheduler: &manualScheduler{now: time.Unix(1, 0)}, t: t}
 	s.Admit(consortium.ScopeView, "alice", "bob")
 	s.Admit(consortium.ScopeFull, "carol")
+	var keyring *consortium.Keyring
+	var keyringSlot uint64
 	s.Server = NewServer(Options{
 		Context: context.Background(), Chain: s.Consortium, ReadViews: s.ReadViews, Forward: func([]byte) {},
 		Scheduler: s.manualScheduler, Logger: slog.New(slog.DiscardHandler),
 		GetView: func() View {
-			keyring, err := consortium.NewKeyring(s.Genesis.ID, s.GetConfig())
-			require.NoError(t, err)
+			if keyringSlot != s.Certificate.Slot {
+				keyring, keyringSlot = must(consortium.NewKeyring(s.Genesis.ID, s.GetConfig())), s.Certificate.Slot
+			}
 			return View{Keyring: keyring, Certificate: s.Certificate}
 		},
 	})
@@ -220,6 +224,31 @@ func TestCatchUpOnAFewLargeRecordsDoesNotWaitForTheIntervalOfDeliveries(t *testi
 	}
 	alice.follow(2 * time.Second)
 	require.Equal(t, s.Certificate.Size, alice.GetPosition().SharedSize)
+}
+
+// One task sends all live deliveries, so it must not wait for the archive.
+func TestArchivedPageIsReadOnlyByAFetch(t *testing.T) {
+	s := newViewServer(t)
+	alice := s.connectAndCatchUp("alice")
+	archiveReadCount := 0
+	s.options.ReadViews = func(ctx context.Context, certified ledger.Certificate, read func(*viewlog.Reader) error) error {
+		return s.ReadViews(ctx, certified, func(reader *viewlog.Reader) error {
+			readRow := reader.ReadRow
+			reader.ReadRow = func(key []byte, isLocal bool) ([]byte, bool, error) {
+				if isLocal {
+					return nil, false, nil
+				}
+				archiveReadCount++
+				require.False(t, s.isDelivering)
+				return readRow(key, isLocal)
+			}
+			return read(reader)
+		})
+	}
+	s.commit(s.NewBatch("company0", slices.Repeat([]ledger.Transaction{viewtest.NewWrite("a", "alice")}, 40)...))
+	alice.follow(time.Second)
+	require.Len(t, alice.Records, len(s.FilterChain("alice", alice.ImageIndex)))
+	require.Equal(t, 1, archiveReadCount)
 }
 
 const secret = "secret-container"

@@ -20,8 +20,12 @@ func (c SharedChain) ReadViews(
 		}
 		return read(&viewlog.Reader{
 			Context: ctx, Certificate: certificate, Chain: source, Publisher: c.Replica.shared.lane.GetViewPublisher(),
-			ReadRow: func(key []byte) ([]byte, bool, error) {
-				value, found := query.getRow(contract.Shared, key)
+			ReadRow: func(key []byte, isLocal bool) ([]byte, bool, error) {
+				getRow := query.getRow
+				if isLocal {
+					getRow = query.getLocalRow
+				}
+				value, found := getRow(contract.Shared, key)
 				return value, found, query.Err()
 			},
 		})

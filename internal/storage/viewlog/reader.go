@@ -34,8 +34,8 @@ type Reader struct {
 	Certificate ledger.Certificate
 	Chain       Chain
 	Publisher   *Publisher
-	// ReadRow reads the node's store. Only readPage calls it.
-	ReadRow func(key []byte) (value []byte, found bool, err error)
+	// ReadRow reads the node's store, and then the archive unless isLocal. Only readPage calls it.
+	ReadRow func(key []byte, isLocal bool) (value []byte, found bool, err error)
 
 	// header is the last slot header that was read, which has headerIndex.
 	header      ledger.Entry
@@ -46,6 +46,8 @@ type Reader struct {
 type Limits struct {
 	// StartIndex and EndIndex enclose the indexes of its entries, apart from the trailer.
 	StartIndex, EndIndex uint64
+	// IsLocal makes a page that only the archive has count as missing.
+	IsLocal bool
 	// ChunkBytes is the size from which a chunk ends with its page. At twice that size it ends at once.
 	ChunkBytes int
 }
@@ -103,10 +105,10 @@ func (r *Reader) BuildDelivery(id consortium.MemberID, request view.Request, lim
 		return delivery, err
 	}
 	delivery.MemberID, delivery.OwnSize, delivery.MemberProof = id, heads.own.edge.Size, heads.memberProof
-	if delivery.Own, err = r.newLogReader(id, &heads.own).readChunk(request.OwnSize, limits); err != nil {
+	if delivery.Own, err = r.newLogReader(id, &heads.own, limits).readChunk(request.OwnSize); err != nil {
 		return nil, err
 	}
-	delivery.Public, err = r.newLogReader(ledger.PublicLogID, &heads.public).readChunk(request.PublicSize, limits)
+	delivery.Public, err = r.newLogReader(ledger.PublicLogID, &heads.public, limits).readChunk(request.PublicSize)
 	return delivery, err
 }
 
@@ -170,14 +172,15 @@ func (r *Reader) readRecord(at location) (view.Record, error) {
 // logReader reads one log up to its head.
 type logReader struct {
 	*Reader
-	id    consortium.MemberID
-	edge  view.Edge
-	pages map[uint64]page
+	id     consortium.MemberID
+	edge   view.Edge
+	pages  map[uint64]page
+	limits Limits
 }
 
-func (r *Reader) newLogReader(id consortium.MemberID, end *head) *logReader {
+func (r *Reader) newLogReader(id consortium.MemberID, end *head, limits Limits) *logReader {
 	openPage := page{locations: decodeLocations(end.locations)}
-	return &logReader{r, id, end.edge, map[uint64]page{end.edge.Size / pageRecordCount: openPage}}
+	return &logReader{r, id, end.edge, map[uint64]page{end.edge.Size / pageRecordCount: openPage}, limits}
 }
 
 // readPage is the only reader of the index.
@@ -186,7 +189,7 @@ func (r *logReader) readPage(number uint64) (page, error) {
 		return known, nil
 	}
 	for _, keyspace := range []byte{PageKeyspace, FilledKeyspace} {
-		row, found, err := r.ReadRow(appendPageKey(nil, keyspace, r.id, number))
+		row, found, err := r.ReadRow(appendPageKey(nil, keyspace, r.id, number), r.limits.IsLocal)
 		if err == nil && found {
 			r.pages[number], err = decodePage(row)
 		}
@@ -205,7 +208,8 @@ func (r *logReader) locateRecord(position uint64) (location, error) {
 	return found.locations[position%pageRecordCount], nil
 }
 
-func (r *logReader) readChunk(start uint64, limits Limits) (chunk view.Chunk, _ error) {
+func (r *logReader) readChunk(start uint64) (chunk view.Chunk, _ error) {
+	limits := r.limits
 	if start > r.edge.Size {
 		return chunk, ErrUnavailable
 	}

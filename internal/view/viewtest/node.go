@@ -87,7 +87,7 @@ func (n *Node) Restart() {
 func (n *Node) NewReader(certificate ledger.Certificate, source viewlog.Chain) *viewlog.Reader {
 	return &viewlog.Reader{
 		Context: context.Background(), Certificate: certificate, Chain: source, Publisher: n.GetViewPublisher(),
-		ReadRow: func(key []byte) ([]byte, bool, error) {
+		ReadRow: func(key []byte, _ bool) ([]byte, bool, error) {
 			if value, found, isKnown := n.GetCached(key); isKnown {
 				return value, found, nil
 			}
