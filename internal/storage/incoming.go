@@ -82,6 +82,7 @@ func omitSizes(sized []SegmentSize) []chain.Segment {
 // ReuseSegment takes a sealed segment from the local disk if it is there, and reports whether it was. It checks the
 // checksums of a discarded storage's segment, and with mustCheck those of any other too.
 func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.Segment, mustCheck bool) bool {
+	segment = i.chains[id].GetCommittedSegment(segment)
 	linkSegment := func(name string) bool {
 		return i.linkSegment(ctx, name, id, segment, mustCheck || name != currentName)
 	}

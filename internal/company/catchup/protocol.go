@@ -27,7 +27,7 @@ const ServiceName = "catchup"
 // an error string, empty on success, and then:
 //
 //	requestSnapshot       the inventory; the snapshot is pinned until the stream closes
-//	requestCatalogRecord  the segment
+//	requestCatalogRecord  the segment and its revision
 //	requestSalvageSources the list of their names, IsReusable flags and inventories
 //
 // A file follows the answer as a sequence of messages, the last of which is empty.
@@ -110,17 +110,6 @@ func decodeRequest(data []byte) (request, error) {
 	return decoded, reader.Finish()
 }
 
-func appendSegment(buffer []byte, segment chain.Segment) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, segment.Number), segment.Start), segment.End)
-	return append(buffer, segment.Root[:]...)
-}
-
-func readSegment(reader *codec.Reader) chain.Segment {
-	segment := chain.Segment{Number: reader.ReadUint(), Start: reader.ReadUint(), End: reader.ReadUint()}
-	reader.ReadInto(segment.Root[:])
-	return segment
-}
-
 func readSize(reader *codec.Reader) int64 {
 	size := reader.ReadInt()
 	if size < 0 {
@@ -130,15 +119,39 @@ func readSize(reader *codec.Reader) int64 {
 }
 
 // AppendInventory appends the state's manifest, and for each chain the list of (segment, length).
+// If any segment is revised, each chain's list of (segment number, revision) follows.
 // Base backups store this encoding.
 func AppendInventory(buffer []byte, inventory *storage.Inventory) []byte {
 	buffer = codec.AppendBytes(buffer, inventory.Manifest.State.Encode())
 	for _, segments := range inventory.Segments {
 		buffer = codec.AppendList(buffer, segments, func(buffer []byte, listed storage.SegmentSize) []byte {
-			return codec.AppendInt(appendSegment(buffer, listed.Segment), listed.Size)
+			return codec.AppendInt(chain.AppendSegment(buffer, listed.Segment), listed.Size)
+		})
+	}
+	var revised [len(storage.ChainIDs)][]chain.Segment
+	for id, segments := range inventory.Segments {
+		for _, listed := range segments {
+			if listed.Revision.Number > 0 {
+				revised[id] = append(revised[id], listed.Segment)
+			}
+		}
+	}
+	if len(revised[storage.PrivateChain])+len(revised[storage.SharedChain]) == 0 {
+		return buffer
+	}
+	for _, segments := range revised {
+		buffer = codec.AppendList(buffer, segments, func(buffer []byte, segment chain.Segment) []byte {
+			return chain.AppendRevision(codec.AppendUint(buffer, segment.Number), segment.Revision)
 		})
 	}
 	return buffer
+}
+
+func readRevisions(reader *codec.Reader, segments []storage.SegmentSize) {
+	for count := reader.ReadCount(len(segments)); count > 0; count-- {
+		number := reader.ReadSize(len(segments) - 1)
+		segments[number].Revision = chain.ReadRevision(reader)
+	}
 }
 
 // ReadInventory is the inverse of AppendInventory.
@@ -146,8 +159,13 @@ func ReadInventory(reader *codec.Reader) (*storage.Inventory, error) {
 	manifest, inventory := reader.ReadBytes(), &storage.Inventory{}
 	for _, id := range storage.ChainIDs {
 		inventory.Segments[id] = codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) storage.SegmentSize {
-			return storage.SegmentSize{Segment: readSegment(reader), Size: readSize(reader)}
+			return storage.SegmentSize{Segment: chain.ReadSegment(reader), Size: readSize(reader)}
 		})
+	}
+	if reader.Len() > 0 {
+		for _, segments := range inventory.Segments {
+			readRevisions(reader, segments)
+		}
 	}
 	stateManifest, err := lsm.DecodeManifest(manifest)
 	if err := cmp.Or(reader.Finish(), err); err != nil {

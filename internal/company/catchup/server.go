@@ -221,5 +221,5 @@ func (s *session) sendCatalogRecord(ctx context.Context, id segmentID) error {
 	if err != nil {
 		return s.sendError(err)
 	}
-	return s.sendAnswer(appendSegment(nil, segment))
+	return s.sendAnswer(chain.AppendRevision(chain.AppendSegment(nil, segment), segment.Revision))
 }

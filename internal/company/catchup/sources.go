@@ -274,7 +274,7 @@ func (c *Client) fetchCatalogRecord(ctx context.Context, source string, id segme
 	if err != nil {
 		return chain.Segment{}, c.recordFailure(source, err)
 	}
-	segment := readSegment(response)
-	segment.Number = id.number
+	segment := chain.ReadSegment(response)
+	segment.Number, segment.Revision = id.number, chain.ReadRevision(response)
 	return segment, response.Finish()
 }

@@ -17,9 +17,12 @@ import (
 //	8   index of the first entry
 //	4   entry count
 //	4   length of the uncompressed body
-//	1   codec: 0 none, 1 Zstandard, 2 S2, 3 split Zstandard; plus 128 if the block has a source
+//	1   codec: 0 none, 1 Zstandard, 2 S2, 3 split Zstandard; plus 128 if the block has a source, or 64 if it is revised
 //	1   spanning node count
 //	32  each spanning node, lowest level first
+//	    only if revised: 4 revision number, 32 its digest, 4 length of the bitmap,
+//	    the bitmap, which is empty or has a bit for each entry, lowest bit first.
+//	    An entry whose bit is set is redacted: its leaf hash, then its copy
 //	    only with a source: 4 length of all entries, 4 length of the source's
 //	    data, 4 length of its Zstandard frame, the frame
 //	    body: the uvarint length of each entry, then the entries; with a source,
@@ -32,6 +35,7 @@ const (
 	blockHeaderBytes  = 26
 	sourceHeaderBytes = 12
 	sourceFlag        = 0x80
+	revisedFlag       = 0x40
 
 	// minCompressedReferenceBytes is the length from which the body of a block with a source is compressed.
 	minCompressedReferenceBytes = 1 << 10
@@ -40,6 +44,8 @@ const (
 	// full block.
 	maxBodyBytes  = MaxEntryBytes + 2*maxBlockBytes
 	maxFrameBytes = blockHeaderBytes + maxTreeHeight*hashBytes + maxBodyBytes
+	// maxRevisedBodyBytes bounds a body with a redacted entry, and thus that entry.
+	maxRevisedBodyBytes = MaxEntryBytes
 )
 
 var (
@@ -56,6 +62,10 @@ type block struct {
 	ends     []int  // ends[i] is the offset in data after entry start+i
 	spanning []Hash
 	body     []byte // the buffer that data points into, if decoded
+
+	revision Revision
+	// redactedBitmap is immutable, and empty if no entry is redacted.
+	redactedBitmap []byte
 }
 
 func (b *block) getEnd() uint64 { return b.start + uint64(len(b.ends)) }
@@ -84,7 +94,7 @@ func (b *block) computeHash(node subtree, hasher *treeHasher) (Hash, error) {
 		return b.spanning[position], nil
 	}
 	var tree frontier
-	tree.appendLeaves(hasher.hashLeaves(node.start, node.getEnd(), b.getEntry), hasher, 0, nil)
+	tree.appendLeaves(b.hashLeaves(node.start, node.getEnd(), hasher), hasher, 0, nil)
 	return tree.hashes[node.level], nil
 }
 
@@ -93,7 +103,7 @@ func (b *block) replay(tree *frontier, hasher *treeHasher) error {
 	if b.start != tree.size {
 		return fmt.Errorf("%w: block starts at index %d, expected %d", ErrDamaged, b.start, tree.size)
 	}
-	spanning := tree.appendLeaves(hasher.hashLeaves(b.start, b.getEnd(), b.getEntry), hasher, b.start, nil)
+	spanning := tree.appendLeaves(b.hashLeaves(b.start, b.getEnd(), hasher), hasher, b.start, nil)
 	if !slices.Equal(spanning, b.spanning) {
 		return fmt.Errorf("%w: the stored hashes of the block at index %d do not match its entries", ErrDamaged, b.start)
 	}
@@ -105,7 +115,7 @@ func (b *block) replay(tree *frontier, hasher *treeHasher) error {
 type blockEncoder struct{ body, part, compressed []byte }
 
 // appendBlock appends the encoding of entries, whose source may be the zero
-// value. A body that does not shrink is stored uncompressed.
+// value, and must be for a revised block. A body that does not shrink is stored uncompressed.
 func (e *blockEncoder) appendBlock(destination []byte, entries *block, source storedSource, codec Codec) []byte {
 	body, flags := source.references, byte(sourceFlag)
 	if body == nil {
@@ -113,6 +123,10 @@ func (e *blockEncoder) appendBlock(destination []byte, entries *block, source st
 		body, flags = e.body, 0
 	} else if len(body) < minCompressedReferenceBytes {
 		codec = codecNone
+	}
+
+	if entries.revision.Number > 0 {
+		flags = revisedFlag
 	}
 
 	frameOffset := len(destination)
@@ -124,6 +138,11 @@ func (e *blockEncoder) appendBlock(destination []byte, entries *block, source st
 	for index := range entries.spanning {
 		destination = append(destination, entries.spanning[index][:]...)
 	}
+	if flags == revisedFlag {
+		destination = AppendRevision(destination, entries.revision)
+		destination = byteOrder.AppendUint32(destination, uint32(len(entries.redactedBitmap)))
+		destination = append(destination, entries.redactedBitmap...)
+	}
 	if flags == sourceFlag {
 		for _, length := range []int{len(entries.data), source.dataBytes, len(source.compressed)} {
 			destination = byteOrder.AppendUint32(destination, uint32(length))
@@ -131,7 +150,7 @@ func (e *blockEncoder) appendBlock(destination []byte, entries *block, source st
 		destination = append(destination, source.compressed...)
 	}
 	bodyOffset := len(destination)
-	if codec == CodecSplitZstd && flags == 0 {
+	if codec == CodecSplitZstd && flags != sourceFlag {
 		destination = e.appendSplitBody(destination, entries)
 	} else {
 		destination = codec.AppendCompressed(destination, body)
@@ -164,6 +183,10 @@ type blockHeader struct {
 	codec      Codec
 	hasSource  bool
 	nodeCount  int
+	// Only checkFrame sets the rest. The slices point into the frame.
+	revision Revision
+	// payload follows the spanning nodes and the bitmap.
+	redactedBitmap, payload []byte
 }
 
 // checkFrame verifies the checksum and limits of exactly one encoded block.
@@ -173,10 +196,26 @@ func checkFrame(frame []byte) (blockHeader, error) {
 		return blockHeader{}, fmt.Errorf("%w: block checksum mismatch", ErrDamaged)
 	}
 	header, isValid := decodeBlockHeader(frame)
-	if !isValid {
+	if !isValid || !header.decodeRevisionFields(frame) {
 		return blockHeader{}, fmt.Errorf("%w: block header exceeds the format's limits", ErrDamaged)
 	}
 	return header, nil
+}
+
+// decodeRevisionFields sets revision, redactedBitmap and payload, and reports whether they are within the limits.
+func (h *blockHeader) decodeRevisionFields(frame []byte) bool {
+	if h.payload = frame[blockHeaderBytes+h.nodeCount*hashBytes:]; frame[24]&revisedFlag == 0 {
+		return true
+	}
+	if len(h.payload) < revisionBytes+4 {
+		return false
+	}
+	bitmapBytes, rest := int(byteOrder.Uint32(h.payload[revisionBytes:])), h.payload[revisionBytes+4:]
+	if bitmapBytes > len(rest) {
+		return false
+	}
+	h.revision, h.redactedBitmap, h.payload = decodeRevision(h.payload), rest[:bitmapBytes], rest[bitmapBytes:]
+	return h.revision.Number > 0 && !h.hasSource
 }
 
 // decodeBlockHeader reads the first blockHeaderBytes of frame, and reports whether they are within the format's limits.
@@ -185,7 +224,7 @@ func decodeBlockHeader(frame []byte) (blockHeader, bool) {
 		start:      byteOrder.Uint64(frame[8:]),
 		entryCount: int(byteOrder.Uint32(frame[16:])),
 		bodyBytes:  int(byteOrder.Uint32(frame[20:])),
-		codec:      Codec(frame[24] &^ sourceFlag),
+		codec:      Codec(frame[24] &^ (sourceFlag | revisedFlag)),
 		hasSource:  frame[24]&sourceFlag != 0,
 		nodeCount:  int(frame[25]),
 	}
@@ -204,13 +243,17 @@ func (b *block) decode(frame []byte) error {
 	for range header.nodeCount {
 		b.spanning, frame = append(b.spanning, Hash(frame)), frame[hashBytes:]
 	}
+	b.revision, b.redactedBitmap = header.revision, append([]byte(nil), header.redactedBitmap...)
 	switch {
 	case header.hasSource:
-		err = b.decodeWithSource(header, frame)
+		err = b.decodeWithSource(header, header.payload)
 	case header.codec == CodecSplitZstd:
-		err = b.decodeSplitBody(header, frame)
+		err = b.decodeSplitBody(header, header.payload)
 	default:
-		err = b.decodeBody(header, frame)
+		err = b.decodeBody(header, header.payload)
+	}
+	if err == nil {
+		err = b.checkRedactedEntries()
 	}
 	if err != nil {
 		return fmt.Errorf("%w: decode the block at index %d: %w", ErrDamaged, b.start, err)

@@ -137,7 +137,7 @@ func (s *blockScan) examineLastBlock(frame []byte) {
 		nodes = append(nodes, treeNode{subtree{level: level, start: decoded.start >> level << level}, hash})
 	}
 	if !run.startsAtBoundary {
-		leaves := s.hasher.hashLeaves(decoded.start, decoded.getEnd(), decoded.getEntry)
+		leaves := decoded.hashLeaves(decoded.start, decoded.getEnd(), &s.hasher)
 		for position, hash := range run.tree.appendLeaves(leaves, &s.hasher, decoded.start, nil) {
 			if position >= len(nodes) {
 				run.hasWrongNode = true

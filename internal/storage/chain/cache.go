@@ -42,14 +42,33 @@ func (c *cache) findBlock(index uint64) *block {
 }
 
 // addBlock caches a block that nobody modifies any more.
-func (c *cache) addBlock(added *block) {
+func (c *cache) addBlock(added *block) { c.addBlockIf(added, func() bool { return true }) }
+
+// addBlockIf calls isCurrent under the lock that removeBlocks takes.
+func (c *cache) addBlockIf(added *block, isCurrent func() bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !isCurrent() {
+		return
+	}
 	c.blocks, c.blockBytes = append(c.blocks, added), c.blockBytes+cap(added.data)
 	for len(c.blocks) > maxCachedBlocks || c.blockBytes > maxCachedBlockBytes {
 		c.blockBytes -= cap(c.blocks[0].data)
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
+}
+
+// removeBlocks removes the blocks that start in [start, end).
+func (c *cache) removeBlocks(start, end uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.blocks = slices.DeleteFunc(c.blocks, func(cached *block) bool {
+		isRemoved := start <= cached.start && cached.start < end
+		if isRemoved {
+			c.blockBytes -= cap(cached.data)
+		}
+		return isRemoved
+	})
 }
 
 // findSegment returns the retained segment that holds index. On a miss it

@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
@@ -12,13 +13,22 @@ import (
 // version is that of the mark, which also says how many records are valid.
 //
 //	8 start index, 8 end index, 32 root, 4 CRC-32C of the record and its number
+//
+// The start index of a revised segment has revisedSegmentFlag; see catalog_revisions.go.
 const (
 	catalogFileName    = "catalog"
 	catalogRecordBytes = 8 + 8 + hashBytes + 4
+	revisedSegmentFlag = 1 << 63
 )
+
+// unreadRevision stands for the revision of a flagged record until Files.attachRevision replaces it.
+var unreadRevision = Revision{Number: math.MaxUint32}
 
 func encodeCatalogRecord(segment Segment) []byte {
 	record := make([]byte, 0, catalogRecordBytes+4)
+	if segment.Revision.Number > 0 {
+		segment.Start |= revisedSegmentFlag
+	}
 	record = byteOrder.AppendUint64(record, segment.Start)
 	record = byteOrder.AppendUint64(record, segment.End)
 	record = append(record, segment.Root[:]...)
@@ -38,6 +48,9 @@ func readCatalogRecord(catalog io.ReaderAt, number uint64) (Segment, error) {
 	}
 	segment := Segment{Number: number, Start: byteOrder.Uint64(record[:]), End: byteOrder.Uint64(record[8:]),
 		Root: Hash(record[16:])}
+	if segment.Start&revisedSegmentFlag != 0 {
+		segment.Start, segment.Revision = segment.Start&^revisedSegmentFlag, unreadRevision
+	}
 	if string(encodeCatalogRecord(segment)) != string(record[:]) || segment.Start >= segment.End || segment.End > MaxSize {
 		return Segment{Number: number}, damage.Errorf("catalog record checksum mismatch")
 	}

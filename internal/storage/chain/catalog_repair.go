@@ -27,7 +27,7 @@ func (f Files) ReadRecord(number uint64) (Segment, error) {
 		return Segment{Number: number}, damage.ClassifyReadError(err)
 	}
 	defer catalog.Close()
-	return readCatalogRecord(catalog, number)
+	return f.attachRevision(readCatalogRecord(catalog, number))
 }
 
 // GetFileBytes returns the length of a segment's local file, or zero if there is none.
@@ -48,6 +48,9 @@ func (f Files) VisitSegments(
 		isDamaged := errors.Is(err, ErrDamaged)
 		if isDamaged {
 			segment, err = f.recoverRecord(ctx, next)
+		}
+		if isDamaged && err == nil {
+			segment = f.recoverRevision(ctx, segment)
 		}
 		if err == nil {
 			err = visit(segment, isDamaged)
@@ -72,6 +75,20 @@ func (f Files) recoverRecord(ctx context.Context, next Segment) (Segment, error)
 		return segment, errors.Join(err, fetchErr)
 	}
 	return segment, nil
+}
+
+// recoverRevision returns segment with the latest revision that the revisions file or its local file shows. Without
+// both, it asks another node.
+func (f Files) recoverRevision(ctx context.Context, segment Segment) Segment {
+	recorded, recordErr := f.readRevisionRecord(segment)
+	stored, fileErr := f.readLocalRevision(ctx, segment)
+	segment.Revision = selectLaterRevision(segment.Revision, selectLaterRevision(recorded, stored))
+	if recordErr != nil && fileErr != nil && f.FetchRecord != nil {
+		if fetched, err := f.FetchRecord(segment.Number); err == nil && fetched.Root == segment.Root {
+			segment.Revision = selectLaterRevision(segment.Revision, fetched.Revision)
+		}
+	}
+	return segment
 }
 
 // deriveRecord takes the end and the root from the header of next, or else from the segment's own trailer. It takes

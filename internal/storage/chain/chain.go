@@ -58,6 +58,7 @@ var (
 )
 
 // Archive holds the sealed segments that have left the local disk.
+// Each method accepts a later revision in place of that of the given segment.
 type Archive interface {
 	// OpenSegment returns ErrNotArchived if the segment is absent.
 	OpenSegment(ctx context.Context, segment Segment) (SegmentFile, error)
@@ -121,6 +122,8 @@ type Chain struct {
 	options   Options
 	// gaps changes only in SkipTo and AppendAndSkip.
 	gaps atomic.Pointer[gapList]
+	// plans is never nil, and is replaced under mutex. A read loads it before it opens a file.
+	plans atomic.Pointer[planList]
 
 	cache        cache
 	entries      entryCache
@@ -133,8 +136,11 @@ type Chain struct {
 	// catalogSyncMutex is held from a sync of catalog until its error is recorded.
 	catalogSyncMutex sync.Mutex
 
-	// repairMutex serializes the calls of RepairSegment. It is taken before writeMutex.
-	repairMutex sync.Mutex
+	// recordMutex is held while a record of catalog is replaced. It is taken before catalogMutex.
+	recordMutex sync.Mutex
+
+	// repairSlot is full while the file or the revision of a segment is replaced. It is filled before writeMutex is taken.
+	repairSlot chan struct{}
 
 	// Only the goroutine that appends uses these.
 	activeWeight int64
@@ -167,8 +173,9 @@ type Chain struct {
 	hasSealingBlock bool    // a block that ends a segment was queued since the queue was last empty
 	spareBlocks     []block // written, and never seen by a reader
 	active          segmentView
-	durableSize     uint64 // entries that a committed flush covers
-	durableCount    uint64 // sealed segments that a committed flush covers
+	durableSize     uint64   // entries that a committed flush covers
+	durableCount    uint64   // sealed segments that a committed flush covers
+	durablePlans    planList // those of plans that a committed flush covers
 	err             error
 }
 

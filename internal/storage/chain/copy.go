@@ -46,6 +46,9 @@ func BeginCopy(fs vfs.FS, directory string, mark *Mark, segments []Segment, salt
 	if err := durable.CreateDirectory(fs, directory); err != nil {
 		return nil, err
 	}
+	if err := (Files{FS: fs, Directory: directory}).writeRevisionRecords(segments...); err != nil {
+		return nil, err
+	}
 	err := durable.WriteFile(fs, fs.PathJoin(directory, catalogFileName), func(writer io.Writer) error {
 		for _, segment := range segments {
 			if _, err := writer.Write(encodeCatalogRecord(segment)); err != nil {
@@ -85,15 +88,27 @@ func (c *Copy) checkFile(ctx context.Context, directory string, segment Segment,
 	if _, err = readFooter(ctx, file, segment); err == nil {
 		_, err = readHeader(ctx, file, segment.Start)
 	}
+	if err == nil && segment.Revision.Number > 0 {
+		var stored Revision
+		if stored, err = readFileRevision(ctx, file, segment); err == nil && !stored.IsAtLeast(segment.Revision) {
+			err = errOutdatedRevision
+		}
+	}
 	if err == nil && mustCheck {
 		err = checkSealedSegment(NewSegmentReader(ctx, file), segment, nil)
 	}
 	return errors.Join(err, file.Close())
 }
 
-// WriteSegment verifies and stores a sealed segment.
+// GetCommittedSegment returns segment with the last revision that the mark has committed.
+func (c *Copy) GetCommittedSegment(segment Segment) Segment {
+	segment.Revision = c.mark.plans.getTarget(segment)
+	return segment
+}
+
+// WriteSegment verifies and stores the last committed revision of a sealed segment.
 func (c *Copy) WriteSegment(segment Segment, copies []OpenCopyFunc) error {
-	return writeSealedSegment(c.fs, c.directory, segment, copies, c.salt)
+	return newSealedBuilder(c.fs, c.directory, segment, c.mark.plans, c.salt).replaceFile(copies)
 }
 
 // WriteDamagedSegment stores a copy of a sealed segment that WriteSegment could not complete, and reports whether it
@@ -107,8 +122,40 @@ func (c *Copy) WriteDamagedSegment(ctx context.Context, segment Segment, open Op
 	return false
 }
 
+// requireRevision returns a copy that fails to open if MayBeOutdated is true for open.
+func requireRevision(open OpenCopyFunc, segment Segment) OpenCopyFunc {
+	if segment.Revision.Number == 0 {
+		return open
+	}
+	return func() (io.ReadCloser, error) {
+		source, err := open()
+		if err != nil {
+			return nil, err
+		}
+		defer source.Close()
+		data, err := io.ReadAll(source)
+		if err != nil {
+			return nil, err
+		}
+		if MayBeOutdated(data, segment) {
+			return nil, errOutdatedRevision
+		}
+		return GetBytesCopy(data)()
+	}
+}
+
+// MayBeOutdated reports whether a possibly damaged copy of a revised segment has an intact block of an earlier
+// revision, or no intact block.
+func MayBeOutdated(data []byte, segment Segment) bool {
+	hasBlock := func(isCurrent bool) bool {
+		accepts := func(revision Revision) bool { return revision.IsAtLeast(segment.Revision) == isCurrent }
+		return (&blockSalvager{open: GetBytesCopy(data), end: MaxSize, acceptsRevision: accepts}).peekFrame() != nil
+	}
+	return segment.Revision.Number > 0 && (!hasBlock(true) || hasBlock(false))
+}
+
 func (c *Copy) writeUnverifiedFile(segment Segment, open OpenCopyFunc) error {
-	source, err := open()
+	source, err := requireRevision(open, segment)()
 	if err != nil {
 		return err
 	}
@@ -177,7 +224,8 @@ func (c *Copy) Finish(ctx context.Context, firstLocal uint64) error {
 	for _, name := range names {
 		// An earlier Copy may have left a partial file, which would hide the archive's.
 		number, isSegment := parseSegmentName(name)
-		if name != catalogFileName && (!isSegment || number < firstLocal && !c.isExempt(number)) {
+		isCatalog := name == catalogFileName || name == revisionsFileName
+		if !isCatalog && (!isSegment || number < firstLocal && !c.isExempt(number)) {
 			err = errors.Join(err, c.fs.Remove(c.fs.PathJoin(c.directory, name)))
 		}
 	}

@@ -19,6 +19,7 @@ func (c *Copy) WriteRemainder(ctx context.Context, segment Segment, copies []Ope
 	}
 	var candidates []candidate
 	for _, open := range copies {
+		open = requireRevision(open, segment)
 		if ranges, err := findIntactBlocks(open, segment); err == nil && len(ranges) > 0 {
 			isFound := map[entryRange]bool{} // A concatenation of copies repeats blocks.
 			for _, found := range ranges {

@@ -31,6 +31,8 @@ type byteRange struct{ start, end uint32 }
 type entryGeneration struct {
 	ranges map[uint64]byteRange
 	data   []byte
+	// minIndex and maxIndex bound the keys of ranges.
+	minIndex, maxIndex uint64
 }
 
 func (c *entryCache) setLimit(limitBytes int64) {
@@ -56,14 +58,32 @@ func (g *entryGeneration) findEntry(index uint64) ([]byte, bool) {
 	return slices.Clone(g.data[cached.start:cached.end]), found
 }
 
-func (c *entryCache) addEntry(index uint64, entry []byte) {
+// addEntry calls isCurrent under the lock that removeEntries takes.
+func (c *entryCache) addEntry(index uint64, entry []byte, isCurrent func() bool) {
 	if len(entry)+cachedEntryOverheadBytes > c.generationBytes/4 {
 		return
 	}
 	shard := &c.shards[index%entryCacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.addEntryLocked(index, entry, c.generationBytes)
+	if isCurrent() {
+		shard.addEntryLocked(index, entry, c.generationBytes)
+	}
+}
+
+// removeEntries drops each generation that may have an entry of [start, end). Its time does not depend on the number
+// of cached entries, because apply waits for it.
+func (c *entryCache) removeEntries(start, end uint64) {
+	for number := range c.shards {
+		shard := &c.shards[number]
+		shard.mutex.Lock()
+		for _, generation := range []*entryGeneration{&shard.young, &shard.old} {
+			if generation.minIndex < end && start <= generation.maxIndex {
+				*generation = entryGeneration{}
+			}
+		}
+		shard.mutex.Unlock()
+	}
 }
 
 func (s *entryCacheShard) addEntryLocked(index uint64, entry []byte, generationBytes int) {
@@ -76,6 +96,10 @@ func (s *entryCacheShard) addEntryLocked(index uint64, entry []byte, generationB
 	if young.ranges == nil {
 		young.ranges = map[uint64]byteRange{}
 	}
+	if len(young.ranges) == 0 {
+		young.minIndex, young.maxIndex = index, index
+	}
+	young.minIndex, young.maxIndex = min(young.minIndex, index), max(young.maxIndex, index)
 	young.ranges[index] = byteRange{uint32(len(young.data)), uint32(len(young.data) + len(entry))}
 	young.data = append(young.data, entry...)
 }

@@ -18,7 +18,7 @@ type EntrySource interface {
 
 // FetchSegment is RepairSegment with a copy that is encoded from the entries of source.
 func (c *Chain) FetchSegment(ctx context.Context, number uint64, source EntrySource) error {
-	return c.repairSegment(ctx, number, func(encoding segmentEncoding) []OpenCopyFunc {
+	return c.repairSegment(ctx, number, nil, func(encoding segmentEncoding) []OpenCopyFunc {
 		local := GetLocalCopy(c.fs, c.directory, number)
 		return []OpenCopyFunc{encoding.getFetchedCopy(ctx, local, source.FetchEntries, source.FetchProof)}
 	})

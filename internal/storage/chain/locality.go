@@ -43,7 +43,7 @@ func (c *Chain) GetOrRequestCopy(ctx context.Context, index uint64) ([]byte, err
 	if !timer.Stop() {
 		<-done
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrRedacted) {
 		c.RequestLocalCopy(index, err)
 	}
 	return data, err
@@ -99,11 +99,7 @@ func (c *Chain) findArchivedSegment(index uint64) (number uint64, isArchived boo
 	if c.options.Archive == nil || active.handle != nil && index >= active.getStart() {
 		return 0, false, nil
 	}
-	var segment Segment
-	err = c.useCatalog(func(catalog vfs.File) (err error) {
-		segment, err = searchCatalog(catalog, active.number, index)
-		return err
-	})
+	segment, err := c.findSegment(active.number, index)
 	if err == nil {
 		_, err = c.fs.Stat(getSegmentPath(c.fs, c.directory, segment.Number))
 	}

@@ -29,11 +29,7 @@ func (c *Chain) FindDamageEnd(ctx context.Context, index uint64) (uint64, error)
 	c.mutex.Lock()
 	sealedCount := c.active.number
 	c.mutex.Unlock()
-	var segment Segment
-	err = c.useCatalog(func(catalog vfs.File) (err error) {
-		segment, err = searchCatalog(catalog, sealedCount, index)
-		return err
-	})
+	segment, err := c.findSegment(sealedCount, index)
 	return segment.End, err
 }
 
@@ -62,18 +58,22 @@ func (c *Chain) SealSegment(number uint64) {
 // RepairPartly follows a RepairSegment that has found no copy of some block of a sealed segment. It replaces the local
 // file if that makes more blocks readable, and reports whether it has.
 func (c *Chain) RepairPartly(ctx context.Context, number uint64, otherCopies ...OpenCopyFunc) (bool, error) {
-	c.repairMutex.Lock()
-	defer c.repairMutex.Unlock()
+	unlock, err := c.lockRepairs(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer unlock()
 	segment, err := c.GetSegment(number)
 	if err != nil {
 		return false, err
 	}
+	segment = c.getFiles().raiseToLocalRevision(ctx, segment)
 	copies := slices.Concat([]OpenCopyFunc{GetLocalCopy(c.fs, c.directory, number)}, otherCopies)
 	if c.options.Archive != nil {
 		copies = append(copies, GetArchivedCopy(ctx, c.options.Archive, segment))
 	}
 	scans := (&Copy{fs: vfs.NewMem(), directory: "/", salt: c.options.Salt}).scanCopies(ctx, segment, copies)
-	if err := scans[0].err; err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := scans[0].err; err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, errOutdatedRevision) {
 		return false, err
 	}
 	merged, err := mergeCopies(segment, scans, c.readEndTree(ctx, segment))

@@ -3,6 +3,8 @@ package chain
 import (
 	"fmt"
 	"math"
+
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // Mark is a position up to which a chain's files are complete, together with
@@ -27,6 +29,7 @@ type Mark struct {
 	tree            frontier
 	tail            block
 	gaps            gapList
+	plans           planList
 }
 
 const (
@@ -35,7 +38,9 @@ const (
 	skippedMarkVersion = 2
 	// gapsMarkVersion has a gapList there instead.
 	gapsMarkVersion = 3
-	markFixedBytes  = 1 + 4 + 8 + hashBytes + 4*8
+	// plansMarkVersion adds a planList after that. It is used while a revision is not complete.
+	plansMarkVersion = 4
+	markFixedBytes   = 1 + 4 + 8 + hashBytes + 4*8
 )
 
 // computeSaltFingerprint identifies a salt function without revealing the salt
@@ -76,7 +81,10 @@ func (m *Mark) Encode() []byte {
 	for _, value := range []uint64{m.sealedCount, m.activeStart, uint64(m.activeBytes), uint64(m.activeWeight)} {
 		data = byteOrder.AppendUint64(data, value)
 	}
-	if len(m.gaps) == 1 && m.gaps[0].start.size == 0 {
+	if len(m.plans) > 0 {
+		data[0] = plansMarkVersion
+		data = m.plans.appendTo(m.gaps.appendTo(data))
+	} else if len(m.gaps) == 1 && m.gaps[0].start.size == 0 {
 		data[0] = skippedMarkVersion
 		data = m.gaps[0].end.appendTo(data)
 	} else if len(m.gaps) > 0 {
@@ -92,7 +100,7 @@ func DecodeMark(data []byte) (*Mark, error) {
 	if len(data) < markFixedBytes {
 		return nil, malformed
 	}
-	if data[0] < markVersion || data[0] > gapsMarkVersion {
+	if data[0] < markVersion || data[0] > plansMarkVersion {
 		return nil, fmt.Errorf("chain mark has format version %d, expected %d", data[0], markVersion)
 	}
 	counters := data[13+hashBytes:]
@@ -112,6 +120,11 @@ func DecodeMark(data []byte) (*Mark, error) {
 		mark.gaps[0].end, rest, ok = decodeFrontier(rest)
 	case gapsMarkVersion:
 		mark.gaps, rest, ok = decodeGaps(rest)
+	case plansMarkVersion:
+		mark.gaps, rest, ok = decodeGaps(rest)
+		reader := codec.NewReader(rest)
+		mark.plans = codec.ReadList(reader, math.MaxInt, ReadRevisionPlan)
+		rest, ok = reader.GetUnread(), ok && reader.Err() == nil
 	}
 	if ok {
 		mark.tree, data, ok = decodeFrontier(rest)
@@ -124,7 +137,7 @@ func DecodeMark(data []byte) (*Mark, error) {
 	}
 	if checkSizes(mark.blockBytes, mark.segmentBytes) != nil || mark.tail.getEnd() != mark.tree.size ||
 		mark.activeStart > mark.tail.start || mark.sealedCount > mark.activeStart || mark.activeBytes < 0 ||
-		mark.activeWeight < 0 {
+		mark.activeWeight < 0 || mark.tail.revision.Number > 0 {
 		return nil, malformed
 	}
 	return mark, nil

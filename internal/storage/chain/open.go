@@ -33,6 +33,8 @@ func parseSegmentName(name string) (number uint64, isSegment bool) {
 // prevent appends.
 func Open(fs vfs.FS, directory string, mark *Mark, options Options) (*Chain, error) {
 	c := &Chain{fs: fs, directory: directory, options: options, hasher: treeHasher{salt: options.Salt}}
+	c.repairSlot = make(chan struct{}, 1)
+	c.plans.Store(new(planList))
 	c.entries.setLimit(options.EntryCacheBytes)
 	var err error
 	if mark == nil {
@@ -81,6 +83,8 @@ func (c *Chain) recover(mark *Mark) (err error) {
 	c.tree, c.activeWeight, c.durableCount = mark.tree, mark.activeWeight, mark.sealedCount
 	c.tail = mark.tail.clone()
 	c.gaps.Store(new(mark.gaps))
+	c.plans.Store(new(mark.plans))
+	c.durablePlans = mark.plans
 	c.flushedSize, c.durableSize = mark.tail.start, mark.GetSize()
 
 	if err := durable.CreateDirectory(c.fs, c.directory); err != nil { // It may have been lost with all its files.

@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,9 +29,11 @@ const (
 type pointReader struct {
 	frame   []byte
 	decoded block
+	// plans is what decoded was read under.
+	plans *planList
 }
 
-// Get returns a copy of the entry at index.
+// Get returns a copy of the entry at index, or ErrRedacted.
 func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
 	if entry, found := c.entries.findEntry(index); found {
 		return entry, nil
@@ -39,16 +43,19 @@ func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
 		return nil, err
 	}
 	if found != nil {
-		if err := meterAllocation(ctx, len(found.getEntry(index))); err != nil {
+		entry, err := found.getOriginalEntry(index)
+		if err = cmp.Or(err, meterAllocation(ctx, len(entry))); err != nil {
 			return nil, err
 		}
-		return slices.Clone(found.getEntry(index)), nil
+		return slices.Clone(entry), nil
 	}
 	reader, isPooled := c.pointReaders.Get().(*pointReader)
 	if !isPooled {
 		reader = &pointReader{}
 	}
-	if !reader.decoded.contains(index) {
+	plans := c.plans.Load()
+	if reader.plans != plans || !reader.decoded.contains(index) {
+		reader.plans = plans
 		reader.frame, _, err = c.readFrames(ctx, reader.frame, index, index+1, 0)
 		if err == nil {
 			err = meterAllocation(ctx, getDecodedBytes(reader.frame))
@@ -56,18 +63,23 @@ func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
 		if err == nil {
 			err = reader.decoded.decodeAround(reader.frame, index)
 		}
+		if err == nil {
+			plans.reviseBlock(&reader.decoded, c.options.Salt)
+		}
 	} else {
 		err = meterAllocation(ctx, len(reader.decoded.getEntry(index)))
 	}
 	if err != nil {
 		return nil, err
 	}
-	entry := slices.Clone(reader.decoded.getEntry(index))
-	c.entries.addEntry(index, entry)
+	entry, err := reader.decoded.getOriginalEntry(index)
+	if entry = slices.Clone(entry); err == nil {
+		c.entries.addEntry(index, entry, func() bool { return c.plans.Load() == plans })
+	}
 	if cap(reader.decoded.body) <= maxPooledBlockBytes {
 		c.pointReaders.Put(reader)
 	}
-	return entry, nil
+	return entry, err
 }
 
 // Prefetch reads the entries at ascending indexes in parallel, so that Get finds them in the cache. It stops once
@@ -115,7 +127,7 @@ func (j *prefetchJob) readEntries(ctx context.Context) {
 func (j *prefetchJob) runTask(ctx context.Context, indexes []uint64) {
 	for _, index := range indexes {
 		entry, err := j.chain.Get(ctx, index)
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrRedacted) {
 			j.remainingBytes.Store(0)
 		}
 		if j.remainingBytes.Add(-int64(len(entry))) <= 0 {

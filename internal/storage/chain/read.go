@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
@@ -20,11 +18,8 @@ const (
 
 // Read calls visit for each entry of [start, end) in order, and stops at the
 // first error, which it returns. The entry is read-only and valid only during
-// the call.
+// the call. At a redacted entry it stops with ErrRedacted.
 func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index uint64, entry []byte) error) error {
-	if size := c.GetSize(); start > end || end > size {
-		return fmt.Errorf("%w: entries [%d, %d) of %d", ErrOutOfRange, start, end, size)
-	}
 	if end == start+1 {
 		entry, err := c.Get(ctx, start)
 		if err != nil {
@@ -32,11 +27,39 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 		}
 		return visit(start, entry)
 	}
+	return c.ReadWithRedacted(ctx, start, end, visit, func(index uint64, _ *RedactedEntry) error {
+		return newRedactedError(index)
+	})
+}
+
+// ReadWithRedacted is Read, but passes each redacted entry to visitRedacted.
+func (c *Chain) ReadWithRedacted(
+	ctx context.Context, start, end uint64, visit func(index uint64, entry []byte) error,
+	visitRedacted func(index uint64, entry *RedactedEntry) error,
+) error {
+	return c.readBlocks(ctx, start, end, func(current *block, index uint64) (err error) {
+		for stop := min(end, current.getEnd()); index < stop && err == nil; index++ {
+			if current.isRedacted(index) {
+				err = visitRedacted(index, current.findRedacted(index))
+			} else {
+				err = visit(index, current.getEntry(index))
+			}
+		}
+		return err
+	})
+}
+
+// readBlocks calls visit with each block that overlaps [start, end), and the first unvisited index in it.
+func (c *Chain) readBlocks(ctx context.Context, start, end uint64, visit func(*block, uint64) error) error {
+	if size := c.GetSize(); start > end || end > size {
+		return fmt.Errorf("%w: entries [%d, %d) of %d", ErrOutOfRange, start, end, size)
+	}
 	// The first block goes through the cache, where a paging reader finds it
 	// again. The others bypass it, so that a scan does not evict everything.
 	var scratch block
 	var frames []byte
 	var boundaries []boundary
+	var plans *planList // It is loaded before frames are read.
 	readAheadBytes := int64(initialReadAheadBytes)
 	for index := start; index < end; {
 		if err := ctx.Err(); err != nil {
@@ -53,7 +76,8 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 			for len(boundaries) > 1 && boundaries[0].index < index {
 				frames, boundaries = frames[boundaries[1].offset-boundaries[0].offset:], boundaries[1:]
 			}
-			if len(boundaries) < 2 || boundaries[0].index != index {
+			if len(boundaries) < 2 || boundaries[0].index != index || plans != c.plans.Load() {
+				plans = c.plans.Load()
 				if frames, boundaries, err = c.readFrames(ctx, nil, index, end, readAheadBytes); err != nil {
 					return err
 				}
@@ -62,13 +86,13 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 			if err := scratch.decode(frames[:boundaries[1].offset-boundaries[0].offset]); err != nil {
 				return err
 			}
+			plans.reviseBlock(&scratch, c.options.Salt)
 			current = &scratch
 		}
-		for stop := min(end, current.getEnd()); index < stop; index++ {
-			if err := visit(index, current.getEntry(index)); err != nil {
-				return err
-			}
+		if err := visit(current, index); err != nil {
+			return err
 		}
+		index = current.getEnd()
 	}
 	return nil
 }
@@ -104,6 +128,7 @@ func (c *Chain) getBlock(ctx context.Context, index uint64) (*block, error) {
 	if found, err := c.findOutsideSegments(ctx, index); found != nil || err != nil {
 		return found, err
 	}
+	plans := c.plans.Load()
 	frame, _, err := c.readFrames(ctx, nil, index, index+1, 0)
 	if err != nil {
 		return nil, err
@@ -112,7 +137,8 @@ func (c *Chain) getBlock(ctx context.Context, index uint64) (*block, error) {
 	if err := decoded.decode(frame); err != nil {
 		return nil, err
 	}
-	c.cache.addBlock(decoded)
+	plans.reviseBlock(decoded, c.options.Salt)
+	c.cache.addBlockIf(decoded, func() bool { return c.plans.Load() == plans })
 	return decoded, nil
 }
 
@@ -168,6 +194,9 @@ func (v *segmentView) readFrames(
 		if err == nil && (header.start != first.index || header.start+uint64(header.entryCount) != next.index) {
 			err = fmt.Errorf("%w: block holds index %d, expected %d", ErrDamaged, header.start, first.index)
 		}
+		if err == nil && !header.revision.IsAtLeast(v.minRevision) {
+			err = errOutdatedRevision
+		}
 		if err != nil && position == 0 {
 			return nil, nil, fmt.Errorf("offset %d: %w", first.offset, err)
 		}
@@ -194,11 +223,7 @@ func (c *Chain) acquireSegment(ctx context.Context, index uint64) (segmentView, 
 	if found {
 		return view, nil
 	}
-	var segment Segment
-	err := c.useCatalog(func(catalog vfs.File) (err error) {
-		segment, err = searchCatalog(catalog, active.number, index)
-		return err
-	})
+	segment, err := c.findSegment(active.number, index)
 	if err != nil {
 		return view, c.reportDamage(segment.Number, err)
 	}
@@ -206,7 +231,7 @@ func (c *Chain) acquireSegment(ctx context.Context, index uint64) (segmentView, 
 	if err != nil {
 		return view, err
 	}
-	view = segmentView{number: segment.Number, handle: newSegmentHandle(file)}
+	view = segmentView{number: segment.Number, minRevision: segment.Revision, handle: newSegmentHandle(file)}
 	if view.boundaries, err = readFooter(ctx, file, segment); err != nil {
 		view.handle.release()
 		return view, c.reportDamage(segment.Number, err)

@@ -33,17 +33,32 @@ type segmentBuilder struct {
 	laterBlocks []block
 	root        Hash
 	isSealed    bool
+	// revision is that of the new file. If the last of plans leads to it, blocks from minRevision on are revised.
+	revision, minRevision Revision
+	plans                 planList
+	// meter, unless nil, gets the bytes of the file too.
+	meter io.Writer
 
 	// boundaries is the block index of the written file.
 	boundaries []boundary
 }
 
-func writeSealedSegment(fs vfs.FS, directory string, segment Segment, copies []OpenCopyFunc, salt SaltFunc) error {
-	builder := segmentBuilder{
+// newSealedBuilder returns the builder of the last revision that segment or plans have.
+func newSealedBuilder(fs vfs.FS, directory string, segment Segment, plans planList, salt SaltFunc) *segmentBuilder {
+	builder := &segmentBuilder{
 		fs: fs, path: getSegmentPath(fs, directory, segment.Number), salt: salt,
 		start: segment.Start, end: segment.End, root: segment.Root, isSealed: true,
+		revision: plans.getTarget(segment), minRevision: segment.Revision,
 	}
-	return builder.replaceFile(copies)
+	if builder.revision != segment.Revision {
+		builder.plans = plans
+	}
+	return builder
+}
+
+func (b *segmentBuilder) acceptsRevision(revision Revision) bool {
+	return revision == b.revision ||
+		len(b.plans) > 0 && revision.Number < b.revision.Number && revision.IsAtLeast(b.minRevision)
 }
 
 func (b *segmentBuilder) replaceFile(copies []OpenCopyFunc) error {
@@ -83,7 +98,10 @@ func (b *segmentBuilder) buildFile(copies []OpenCopyFunc) (*durable.PendingFile,
 func (b *segmentBuilder) writeFromCopies(output io.Writer, copies []OpenCopyFunc) error {
 	salvagers := make([]*blockSalvager, len(copies))
 	for index, open := range copies {
-		salvagers[index] = &blockSalvager{open: open, start: b.start, end: b.end}
+		salvagers[index] = &blockSalvager{open: open, start: b.start, end: b.end, acceptsRevision: b.acceptsRevision}
+	}
+	if b.meter != nil {
+		output = io.MultiWriter(output, b.meter)
 	}
 	err := b.writeSegment(output, salvagers)
 	for _, salvager := range salvagers {
@@ -102,10 +120,11 @@ func (b *segmentBuilder) writeSegment(output io.Writer, salvagers []*blockSalvag
 	if !hasHeader {
 		return errMissingHeader
 	}
-	headerBytes, err := output.Write(encodeSegmentHeader(&tree))
+	headerBytes, err := output.Write(encodeRevisionHeader(&tree, b.revision))
 	next := boundary{index: b.start, offset: int64(headerBytes)}
 	b.boundaries = []boundary{next}
 	hasher, decoded := &treeHasher{salt: b.salt}, new(block)
+	digest, encoder := newRevisionHasher(), new(blockEncoder)
 	for next.index < b.end && err == nil {
 		var frame []byte
 		for index := 0; index < len(salvagers) && frame == nil; index++ {
@@ -117,6 +136,11 @@ func (b *segmentBuilder) writeSegment(output io.Writer, salvagers []*blockSalvag
 		if decoded.decode(frame) != nil || decoded.replay(&tree, hasher) != nil {
 			return errOtherEntries
 		}
+		if decoded.revision != b.revision {
+			b.plans.reviseBlock(decoded, b.salt)
+			frame = encoder.appendBlock(nil, decoded, storedSource{}, CodecSplitZstd)
+		}
+		digest.addBlock(decoded, hasher)
 		_, err = output.Write(frame)
 		next = boundary{index: tree.size, offset: next.offset + int64(len(frame))}
 		b.boundaries = append(b.boundaries, next)
@@ -125,7 +149,8 @@ func (b *segmentBuilder) writeSegment(output io.Writer, salvagers []*blockSalvag
 		return err
 	}
 	failsReplay := func(later block) bool { return later.replay(&tree, hasher) != nil }
-	if slices.ContainsFunc(b.laterBlocks, failsReplay) || tree.computeRoot() != b.root {
+	if slices.ContainsFunc(b.laterBlocks, failsReplay) || tree.computeRoot() != b.root ||
+		digest.computeRevision(b.root, b.revision.Number) != b.revision {
 		return errOtherEntries
 	}
 	if b.isSealed {

@@ -16,11 +16,11 @@ import (
 
 // RepairSegment atomically replaces the local file of a sealed or the active segment, while appends go on. It takes
 // each block from the local file, one of otherCopies or the archive, and verifies the result against the chain's
-// root. After an error the file is unchanged.
+// root and the last committed revision. After an error the file is unchanged.
 func (c *Chain) RepairSegment(ctx context.Context, number uint64, otherCopies ...OpenCopyFunc) error {
-	err := c.repairSegment(ctx, number, func(segmentEncoding) []OpenCopyFunc { return otherCopies })
-	if errors.Is(err, errMissingHeader) && (Files{FS: c.fs, Directory: c.directory}).GetFileBytes(number) > 0 {
-		err = c.repairSegment(ctx, number, func(encoding segmentEncoding) []OpenCopyFunc {
+	err := c.repairSegment(ctx, number, nil, func(segmentEncoding) []OpenCopyFunc { return otherCopies })
+	if errors.Is(err, errMissingHeader) && c.getFiles().GetFileBytes(number) > 0 {
+		err = c.repairSegment(ctx, number, nil, func(encoding segmentEncoding) []OpenCopyFunc {
 			return append([]OpenCopyFunc{c.deriveHeader(ctx, encoding.segment.Start)}, otherCopies...)
 		})
 	}
@@ -38,12 +38,25 @@ func (c *Chain) deriveHeader(ctx context.Context, start uint64) OpenCopyFunc {
 	}
 }
 
-// repairSegment passes the description of the required file to listOtherCopies.
+// lockRepairs returns the function that unlocks. Unlike a mutex, it lets ctx end the wait for a paced rewrite.
+func (c *Chain) lockRepairs(ctx context.Context) (unlock func(), _ error) {
+	select {
+	case c.repairSlot <- struct{}{}:
+		return func() { <-c.repairSlot }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// repairSegment passes the description of the required file to listOtherCopies. meter is segmentBuilder.meter.
 func (c *Chain) repairSegment(
-	ctx context.Context, number uint64, listOtherCopies func(segmentEncoding) []OpenCopyFunc,
+	ctx context.Context, number uint64, meter io.Writer, listOtherCopies func(segmentEncoding) []OpenCopyFunc,
 ) error {
-	c.repairMutex.Lock()
-	defer c.repairMutex.Unlock()
+	unlock, err := c.lockRepairs(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	listCopies := func(segment Segment, blocksEnd uint64, endTree *frontier) []OpenCopyFunc {
 		encoding := segmentEncoding{segment, endTree, blocksEnd, c.options.BlockBytes, c.options.Salt}
 		return slices.Concat([]OpenCopyFunc{GetLocalCopy(c.fs, c.directory, number)}, listOtherCopies(encoding))
@@ -65,7 +78,10 @@ func (c *Chain) repairSegment(
 		copies = append(copies, GetArchivedCopy(ctx, c.options.Archive, segment))
 	}
 	defer c.cache.invalidateSegment(number)
-	return writeSealedSegment(c.fs, c.directory, segment, copies, c.options.Salt)
+	segment = c.getFiles().raiseToLocalRevision(ctx, segment)
+	builder := newSealedBuilder(c.fs, c.directory, segment, *c.plans.Load(), c.options.Salt)
+	builder.meter = meter
+	return builder.replaceFile(copies)
 }
 
 // GetArchivedCopy returns the copy of a segment that archive has.
@@ -138,8 +154,5 @@ func (c *Chain) RepairCatalog(segment Segment) error {
 	if previousErr == nil && previous.End != segment.Start || nextErr == nil && next.Start != segment.End {
 		return fmt.Errorf("the entries [%d, %d) cannot be segment %d", segment.Start, segment.End, segment.Number)
 	}
-	if err := c.useCatalog(func(catalog vfs.File) error { return writeCatalogRecord(catalog, segment) }); err != nil {
-		return err
-	}
-	return c.syncCatalog()
+	return c.replaceCatalogRecord(segment)
 }

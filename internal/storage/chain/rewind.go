@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
@@ -62,6 +63,8 @@ func (c *Chain) reopenAtSegment(number uint64, gaps gapList, tree frontier) (*Ch
 		saltFingerprint: computeSaltFingerprint(c.options.Salt),
 		sealedCount:     number, activeStart: tree.size, tail: block{start: tree.size},
 	}
+	isRemoved := func(plan *RevisionPlan) bool { return plan.Segment.Number >= number }
+	mark.plans = slices.DeleteFunc(slices.Clone(*c.plans.Load()), isRemoved)
 	if err := errors.Join(c.Close(), c.resetSegments(mark)); err != nil {
 		return nil, err
 	}

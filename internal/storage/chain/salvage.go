@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -30,6 +31,11 @@ func GetLocalCopy(fs vfs.FS, directory string, number uint64) OpenCopyFunc {
 	}
 }
 
+// GetBytesCopy returns the copy whose contents are data.
+func GetBytesCopy(data []byte) OpenCopyFunc {
+	return func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil }
+}
+
 func (f localFile) newSalvagingReader() io.Reader {
 	return io.NewSectionReader(damage.SalvagingReader{File: f.File}, 0, f.size)
 }
@@ -41,6 +47,8 @@ type blockSalvager struct {
 	start, end uint64
 	// maxRejectedBytes, unless zero, ends the scan when rejectedBytes exceeds it.
 	maxRejectedBytes int
+	// acceptsRevision, unless nil, selects the blocks.
+	acceptsRevision func(Revision) bool
 
 	// rejectedBytes is the total length of the candidate frames whose checksum did not match.
 	rejectedBytes int
@@ -98,7 +106,8 @@ func (s *blockSalvager) peekFrame() []byte {
 			return nil
 		}
 		header, frame := s.peekValidFrame(prefix)
-		if frame != nil && s.start <= header.start && header.start+uint64(header.entryCount) <= s.end {
+		if frame != nil && s.start <= header.start && header.start+uint64(header.entryCount) <= s.end &&
+			(s.acceptsRevision == nil || s.acceptsRevision(header.revision)) {
 			return frame
 		}
 		s.offset += max(1, len(frame))
@@ -115,7 +124,8 @@ func (s *blockSalvager) peekValidFrame(prefix []byte) (blockHeader, []byte) {
 		return header, nil
 	}
 	frame := s.peekBytes(length)
-	if _, err := checkFrame(frame); err != nil {
+	header, err := checkFrame(frame)
+	if err != nil {
 		s.rejectedBytes += len(frame)
 		return header, nil
 	}

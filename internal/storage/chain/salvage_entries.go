@@ -14,6 +14,7 @@ import (
 
 // SalvageEntries calls visit for each entry from start on that the closed chain in directory has in an intact block,
 // also after mark, which may be nil. If it had to skip entries, it then returns an error that lists them.
+// It omits redacted entries, which are no error.
 func SalvageEntries(
 	ctx context.Context, fs vfs.FS, directory string, mark *Mark, salt SaltFunc, start uint64,
 	visit func(uint64, []byte) error,
@@ -86,6 +87,9 @@ func (s *entrySalvager) visitBlock(visited *block) error {
 		s.next = visited.start
 	}
 	for ; s.next < visited.getEnd(); s.next++ {
+		if visited.isRedacted(s.next) {
+			continue
+		}
 		if err := s.visit(s.next, visited.getEntry(s.next)); err != nil {
 			return err
 		}

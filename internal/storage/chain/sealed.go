@@ -18,10 +18,7 @@ func (c *Chain) GetSegment(number uint64) (segment Segment, err error) {
 	if number >= sealedCount {
 		return segment, fmt.Errorf("%w: segment %d of %d sealed", ErrOutOfRange, number, sealedCount)
 	}
-	err = c.useCatalog(func(catalog vfs.File) error {
-		segment, err = readCatalogRecord(catalog, number)
-		return err
-	})
+	segment, err = c.lookUpSegment(func(catalog vfs.File) (Segment, error) { return readCatalogRecord(catalog, number) })
 	if err != nil {
 		return segment, c.reportDamage(number, err)
 	}

@@ -16,7 +16,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
-// A segment file, version 1. Integers are little-endian.
+// A segment file has version 1, or 2 if it is revised. Each of its blocks then
+// has the revision, so a block of a damaged file shows it too. Integers are little-endian.
 //
 //	header   4 "NVSG", 1 version, the frontier before the first entry
 //	         (8 size, 32 for each set bit), 4 CRC-32C of the header
@@ -28,8 +29,9 @@ import (
 // The active segment has no index or trailer yet. The header makes a segment
 // verifiable by itself; the index makes it readable by byte range.
 const (
-	segmentMagic   = "NVSG"
-	segmentVersion = 1
+	segmentMagic          = "NVSG"
+	segmentVersion        = 1
+	revisedSegmentVersion = 2
 
 	segmentPrefixBytes = len(segmentMagic) + 1
 	indexRecordBytes   = 8
@@ -49,6 +51,8 @@ type Segment struct {
 	Start, End uint64
 	// Root is the root of the chain at size End.
 	Root Hash
+	// Revision is the earliest one that a copy may have. A chain raises it when it completes a revision.
+	Revision Revision
 }
 
 // SegmentFile gives random access to the bytes of a segment. It is safe for
@@ -154,9 +158,10 @@ type boundary struct {
 // segmentView locates the blocks of one segment. Block i lies between
 // boundaries i and i+1.
 type segmentView struct {
-	number     uint64
-	handle     *segmentHandle
-	boundaries []boundary
+	number      uint64
+	handle      *segmentHandle
+	boundaries  []boundary
+	minRevision Revision
 	// The entries [damagedStart, damagedEnd) count as one block, which Open could not read.
 	damagedStart, damagedEnd uint64
 }
@@ -170,8 +175,13 @@ func (v *segmentView) findBlock(index uint64) int {
 	return sort.Search(len(v.boundaries), func(i int) bool { return v.boundaries[i].index > index }) - 1
 }
 
-func encodeSegmentHeader(start *frontier) []byte {
+func encodeSegmentHeader(start *frontier) []byte { return encodeRevisionHeader(start, Revision{}) }
+
+func encodeRevisionHeader(start *frontier, revision Revision) []byte {
 	header := start.appendTo(append([]byte(segmentMagic), segmentVersion))
+	if revision.Number > 0 {
+		header[len(segmentMagic)] = revisedSegmentVersion
+	}
 	return byteOrder.AppendUint32(header, computeChecksum(header))
 }
 
@@ -185,8 +195,9 @@ func decodeSegmentHeader(header []byte, start uint64) (frontier, error) {
 		string(header[:len(segmentMagic)]) != segmentMagic {
 		return frontier{}, fmt.Errorf("%w: segment header checksum mismatch", ErrDamaged)
 	}
-	if version := header[len(segmentMagic)]; version != segmentVersion {
-		return frontier{}, fmt.Errorf("segment has format version %d, expected %d", version, segmentVersion)
+	if version := header[len(segmentMagic)]; version != segmentVersion && version != revisedSegmentVersion {
+		return frontier{}, fmt.Errorf("segment has format version %d, expected %d or %d",
+			version, segmentVersion, revisedSegmentVersion)
 	}
 	tree, _, ok := decodeFrontier(contents[segmentPrefixBytes:])
 	if !ok || tree.size != start {
@@ -269,6 +280,9 @@ type segmentScanner struct {
 	reader     *bufio.Reader
 	tree       frontier
 	boundaries []boundary
+	// revision is that of every block.
+	revision Revision
+	digest   revisionHasher
 }
 
 // scanSegment checks the header and the blocks of the entries [start, end).
@@ -276,7 +290,7 @@ type segmentScanner struct {
 // without one it checks only checksums and indexes. After an error, the scanner has the
 // boundaries of the blocks before it.
 func scanSegment(source io.Reader, start, end uint64, hasher *treeHasher) (*segmentScanner, error) {
-	scanner := &segmentScanner{reader: bufio.NewReaderSize(source, scanBufferBytes)}
+	scanner := &segmentScanner{reader: bufio.NewReaderSize(source, scanBufferBytes), digest: newRevisionHasher()}
 	buffer := make([]byte, getSegmentHeaderBytes(start))
 	next := boundary{index: start, offset: int64(len(buffer))}
 	scanner.boundaries = append(scanner.boundaries, next)
@@ -300,13 +314,17 @@ func scanSegment(source io.Reader, start, end uint64, hasher *treeHasher) (*segm
 			len(scanner.boundaries) > maxSegmentBlocks {
 			return scanner, fmt.Errorf("%w: block at offset %d is out of sequence", ErrDamaged, next.offset)
 		}
-		if hasher != nil {
+		if next.index > start && header.revision != scanner.revision {
+			return scanner, fmt.Errorf("offset %d: %w", next.offset, errOutdatedRevision)
+		}
+		if scanner.revision = header.revision; hasher != nil {
 			if err := decoded.decode(buffer); err != nil {
 				return scanner, err
 			}
 			if err := decoded.replay(&scanner.tree, hasher); err != nil {
 				return scanner, err
 			}
+			scanner.digest.addBlock(&decoded, hasher)
 		}
 		next = boundary{index: next.index + uint64(header.entryCount), offset: next.offset + int64(len(buffer))}
 		scanner.boundaries = append(scanner.boundaries, next)
@@ -337,7 +355,8 @@ func (s *segmentScanner) readFrame(buffer []byte) ([]byte, error) {
 
 // VerifySegment reads a whole sealed segment from source and recomputes its
 // part of the tree. It returns ErrDamaged unless source holds exactly the
-// entries that segment.Root commits to, with a matching index.
+// entries that segment.Root commits to, with a matching index, in
+// segment.Revision or a later one, whose digest covers its redacted entries.
 func VerifySegment(source io.Reader, segment Segment, salt SaltFunc) error {
 	return checkSealedSegment(source, segment, &treeHasher{salt: salt})
 }
@@ -350,6 +369,13 @@ func checkSealedSegment(source io.Reader, segment Segment, hasher *treeHasher) e
 	}
 	if hasher != nil && scanner.tree.computeRoot() != segment.Root {
 		return fmt.Errorf("%w: the entries of segment %d do not match its root", ErrDamaged, segment.Number)
+	}
+	if !scanner.revision.IsAtLeast(segment.Revision) {
+		return fmt.Errorf("segment %d has revision %d, expected %d: %w",
+			segment.Number, scanner.revision.Number, segment.Revision.Number, errOutdatedRevision)
+	}
+	if hasher != nil && scanner.digest.computeRevision(segment.Root, scanner.revision.Number) != scanner.revision {
+		return fmt.Errorf("%w: the redacted entries of segment %d do not match its digest", ErrDamaged, segment.Number)
 	}
 	expected := encodeFooter(scanner.boundaries, segment.Root)
 	footer, err := io.ReadAll(io.LimitReader(scanner.reader, int64(len(expected))+1))

@@ -78,10 +78,11 @@ func (b *block) decodeSplitBody(header blockHeader, payload []byte) error {
 // b may then lack the spanning nodes.
 func (b *block) decodeAround(frame []byte, index uint64) error {
 	header, err := checkFrame(frame)
-	if err != nil || header.codec != CodecSplitZstd || header.hasSource {
+	if err != nil || header.codec != CodecSplitZstd || header.hasSource || len(header.redactedBitmap) > 0 {
 		return b.decode(frame)
 	}
-	err = visitParts(header, frame[blockHeaderBytes+header.nodeCount*hashBytes:],
+	b.revision, b.redactedBitmap = header.revision, nil
+	err = visitParts(header, header.payload,
 		func(part blockHeader, body []byte) error {
 			if index < part.start || index-part.start >= uint64(part.entryCount) {
 				return nil

@@ -109,6 +109,7 @@ func (c *Chain) BeginFlush() *Flush {
 		tree:            c.tree,
 		tail:            c.tail,
 		gaps:            c.listGaps(),
+		plans:           *c.plans.Load(),
 	}}
 	if c.active.handle != nil && (c.hasNewFiles || c.tail.start != c.flushedSize) {
 		flush.handles = append(flush.handles, c.active.handle.retain())
@@ -138,6 +139,7 @@ func (f *Flush) Commit() error {
 func (f *Flush) Confirm() {
 	f.chain.mutex.Lock()
 	f.chain.durableCount, f.chain.durableSize = f.Mark.sealedCount, f.Mark.GetSize()
+	f.chain.durablePlans = f.Mark.plans
 	f.chain.mutex.Unlock()
 	if end := f.chain.truncatedEnd; end != 0 && end <= f.Mark.GetSize() {
 		f.chain.removeTruncatedBlocks()
