@@ -78,6 +78,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [Failed syncs](failed-syncs.md)
 - [The chain's segment format](chain-format.md)
 - [Compressing a private value once](precompressed-blocks.md)
+- [Segment revisions, for erasure](segment-revisions.md)
 - [The state store](state-store.md)
 - [Own tables in place of Pebble](state-tables.md)
 - [The resident row table](row-table.md)

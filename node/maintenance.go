@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/coldtier"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/diskspace"
+	"github.com/nerova-freight/ledger/internal/company/reviser"
 	"github.com/nerova-freight/ledger/internal/network/peercall"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
@@ -24,6 +25,7 @@ const maxRecentBytes = 2 << 30
 type maintenance struct {
 	client   *catchup.Client
 	repairer *catchup.Repairer
+	reviser  *reviser.Reviser
 	// archiver and coldTier run only if an archive is configured.
 	archiver     *archive.Archiver
 	coldTier     coldtier.Tier
@@ -44,6 +46,8 @@ func (n *node) openMaintenance() storage.Options {
 	n.maintenance.client = n.NewCatchupClient(n.mesh, n.GetStorageDirectory(), options)
 	n.maintenance.repairer = catchup.NewRepairer()
 	options.OnSegmentDamage = n.maintenance.repairer.ReportDamage
+	n.maintenance.reviser = reviser.New()
+	options.OnRevision = n.maintenance.reviser.ReportRevision
 	n.enableColdCache(&options.Cold)
 
 	n.stateMachine = newStateMachine(n)
@@ -76,6 +80,16 @@ func (n *node) openDiskMonitor() {
 	n.mesh.Handle(channelDiskFull, func(from string, _ []byte) { n.disks.HandleReport(from) })
 }
 
+func (n *node) runReviser(ctx context.Context) error {
+	n.maintenance.reviser.Options = reviser.Options{
+		UseStorage: n.stateMachine.UseStorage, IsLeader: n.service.IsLeader, Logger: n.Logger,
+		Flush:   func(ctx context.Context) error { return n.stateMachine.flushUpTo(ctx, n.pipeline.GetAppliedIndex()) },
+		Archive: n.Archives[storage.PrivateChain],
+	}
+	n.maintenance.reviser.Run(ctx)
+	return nil
+}
+
 func (n *node) startMaintenance() {
 	n.maintenance.repairer.OtherCompanies = n.newCompanySources()
 	n.maintenance.repairer.SealSegment = n.proposeSeal
@@ -93,7 +107,7 @@ func (n *node) startMaintenance() {
 		catchup.RunChainScrubber(n.ctx, n.history.GetChain, n.Budget, n.Logger)
 		return nil
 	})
-	n.startTasks(n.disks.Run)
+	n.startTasks(n.disks.Run, n.runReviser)
 	n.backup.startUploader(n.ctx, n.group, n.log)
 	if n.Config.Archive.URL != "" {
 		n.startColdTier()

@@ -27,6 +27,9 @@ func (n *node) listStorageProblems() (problems []string) {
 	if err := n.maintenance.client.Err(); err != nil {
 		problems = append(problems, "the last copy of the ledger failed: "+err.Error())
 	}
+	if err := n.maintenance.reviser.Err(); err != nil {
+		problems = append(problems, err.Error())
+	}
 	if err := n.maintenance.getArchiveFailure(); err != nil {
 		problems = append(problems, "archiving fails: "+err.Error())
 	}

@@ -129,7 +129,7 @@ func (a *rebuildingArchive) replaceIfLost(segment chain.Segment, cause error) er
 	}
 	ctx := a.restoreContext
 	for source := range a.listRebuiltChains() {
-		if rebuilt, err := source.GetSegment(segment.Number); err == nil && rebuilt == segment &&
+		if rebuilt, err := source.GetSegment(segment.Number); err == nil && rebuilt.Root == segment.Root &&
 			a.CopySegment(ctx, source, segment) == nil && a.ReplaceCorruptCopy(ctx, source, segment) == nil {
 			return a.Archive.VerifyCopy(ctx, source, segment)
 		}

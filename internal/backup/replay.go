@@ -170,6 +170,9 @@ func (s *settings) compareReplayedEntries(
 				return nil
 			}
 			actual, err := opened.Private.Get(ctx, index)
+			if errors.Is(err, chain.ErrRedacted) {
+				return nil
+			}
 			if mismatch = err; err == nil && !bytes.Equal(actual, expected) {
 				mismatch = fmt.Errorf("its private entry %d differs from that in %s", index, source)
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // RestoreOptions configure Restore.
@@ -143,6 +144,10 @@ func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, err
 		j.Logger.Error("the shared entries from before the snapshot are damaged; the nodes will try to repair them",
 			"error", err)
 	}
+	if err := j.adoptRevisions(ctx, restored); err != nil {
+		j.Logger.Warn("the archive's revised segments cannot be read; the nodes will take them when they next upload",
+			"error", err)
+	}
 	var id consortium.RestoreID
 	summary, err := j.readSummary(ctx)
 	if err == nil {
@@ -152,6 +157,20 @@ func (j *restoreJob) stageBackup(ctx context.Context) (consortium.RestoreID, err
 		return 0, err
 	}
 	return id, j.stageRevocations(summary.Revocations, id)
+}
+
+// adoptRevisions replaces the private segments of restored that the company has revised since its backup.
+func (j *restoreJob) adoptRevisions(ctx context.Context, restored *replica.Replica) error {
+	revisions := j.Archives[storage.PrivateChain]
+	if revisions == nil {
+		return nil
+	}
+	if err := restored.BeginFlush()(); err != nil { // A replay of the log can have sealed segments.
+		return err
+	}
+	return restored.UseStorage(func(opened *storage.Storage) error {
+		return revisions.AdoptRevisions(ctx, opened.Private)
+	})
 }
 
 // openStagedLedger opens a copy of the backup, or a new ledger if backupDirectory is "".

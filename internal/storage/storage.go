@@ -81,6 +81,8 @@ type Options struct {
 	RepairsListedSegments bool
 	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.
 	OnSegmentDamage func(id ChainID, number uint64, cause error)
+	// OnRevision is chain.Options.OnRevision.
+	OnRevision func()
 	// OnLostSegment, unless nil, lets CheckArchivedSegments accept an unreadable segment. Calls can be concurrent.
 	OnLostSegment func(id ChainID, number uint64, cause error)
 	// IsLostAtSource, unless nil, reports whether the source of BeginIncoming lacks an archived segment too.
@@ -224,6 +226,7 @@ func (s *Storage) openChains(name string, options Options) error {
 			Archive:              options.Archives[id],
 			Prefix:               options.SharedPrefix,
 			KeepsTruncatedBlocks: id == PrivateChain, // Other companies have the shared one.
+			OnRevision:           options.OnRevision,
 			OnDamage: func(number uint64, cause error) {
 				if options.OnSegmentDamage != nil {
 					options.OnSegmentDamage(id, number, cause)

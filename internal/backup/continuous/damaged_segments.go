@@ -1,12 +1,10 @@
 package continuous
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"path"
 
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -58,7 +56,7 @@ func (r *Repository) uploadDamagedCopy(
 	}
 	data := make([]byte, file.GetSize())
 	_, err = damage.SalvagingReader{File: segmentFileReader{ctx, file}}.ReadAt(data, 0)
-	if err := errors.Join(err, file.Close()); err != nil {
+	if err := errors.Join(err, file.Close()); err != nil || chain.MayBeOutdated(data, segment) {
 		return err
 	}
 	name := path.Join(getDamagedCopyDirectory(id, segment), r.getFileID(sha256.Sum256(data)))
@@ -118,7 +116,7 @@ func (j *restoreJob) readDamagedCopies(
 	for _, object := range objects {
 		switch data, err := j.objects.ReadObject(ctx, path.Join(directory, object.Name)); {
 		case err == nil:
-			copies = append(copies, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil })
+			copies = append(copies, chain.GetBytesCopy(data))
 		case ignoreCorruption(err) == nil:
 			j.Logger.Warn("a copy of the intact blocks of a lost segment is corrupt", "error", err)
 		default:

@@ -174,6 +174,8 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applySealRecord(next.data)
 	case recordColdHead:
 		return r.applyColdHeadRecord(next.data)
+	case recordRevision:
+		return r.applyRevisionRecord(next.data)
 	case recordRefusal:
 		return r.applyRefusalRecord(next.data)
 	case recordDiscard:

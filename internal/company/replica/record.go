@@ -29,6 +29,7 @@ import (
 //	recordSkip:                  the length and the encoding of a Skip and of a list of epoch certificates
 //	recordSeal:                  the length and the encoding of the number of a private segment; from ruleVersion6 on
 //	recordColdHead:              the length and the encoding of a cold.Head; from ruleVersion7 on
+//	recordRevision:              the length and the encoding of a chain.RevisionPlan; from ruleVersion7 on
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -48,6 +49,7 @@ const (
 	recordSkip
 	recordSeal
 	recordColdHead
+	recordRevision
 )
 
 // These are added to the transaction count of a request that has a credential, or ColdRows.
@@ -85,7 +87,7 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
 	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard, recordApproval, recordRefusal,
-		recordSkip, recordSeal, recordColdHead:
+		recordSkip, recordSeal, recordColdHead, recordRevision:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)

@@ -28,7 +28,8 @@ const (
 	// ruleVersion6 keeps final refusals for good, gives that of a deferred request a shared entry, and adds the
 	// requestJournal. It has the log entry format of ruleVersion5, so an activation record activates it.
 	ruleVersion6 = 6
-	// ruleVersion7 records the senders of a renumbered batch under its final number, and adds the cold tier.
+	// ruleVersion7 records the senders of a renumbered batch under its final number, and adds the cold tier and the
+	// revisions of segments.
 	ruleVersion7 = 7
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion7

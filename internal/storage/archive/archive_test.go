@@ -103,6 +103,13 @@ func (s *faultyStore) List(ctx context.Context, keys KeyRange) ([]ObjectInfo, er
 	return s.Store.List(ctx, keys)
 }
 
+func (s *faultyStore) Erase(ctx context.Context, directory, prefix, before string) error {
+	if s.isDown {
+		return errStoreDown
+	}
+	return s.Store.Erase(ctx, directory, prefix, before)
+}
+
 func (s *faultyStore) ListMissingNames(ctx context.Context, directory string, names []string) ([]string, error) {
 	if s.isDown {
 		return nil, errStoreDown
@@ -122,6 +129,7 @@ func (s *faultyStore) ReadRange(
 
 // checkStore holds the tests that both stores pass.
 func checkStore(t *testing.T, store Store) {
+	t.Run("objects are erased by prefix", func(t *testing.T) { checkErase(t, store) })
 	t.Run("objects are listed by range and deleted", func(t *testing.T) {
 		for _, key := range []string{"listed/1/a", "listed/1/b", "listed/2/a", "listed/2/b", "listed-other/a"} {
 			require.NoError(t, store.Put(t.Context(), key, bytes.NewReader([]byte{1}), 1, ReplaceExisting))
@@ -528,7 +536,7 @@ func TestArchivedEntryTakesOneRequest(t *testing.T) {
 	other.WriteAndFlush(writeCount)
 	segment, err := other.Storage.Shared.GetSegment(0)
 	require.NoError(t, err)
-	require.NoError(t, otherArchiver.Archives[storage.SharedChain].uploadSegment(t.Context(), other.Storage.Shared,
+	require.NoError(t, otherArchiver.Archives[storage.SharedChain].putSegment(t.Context(), other.Storage.Shared,
 		segment, ReplaceExisting))
 	require.Greater(t, countRequests(1000), int64(1))
 	require.EqualValues(t, 1, countRequests(1000))

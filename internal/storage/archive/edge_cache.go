@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -24,7 +25,9 @@ type EdgeCache struct {
 
 	// writeMutex serializes the writes of files. It is taken before mutex, which thus never waits for a sync.
 	writeMutex sync.Mutex
-	mutex      sync.Mutex
+	// erasureCount counts the calls of eraseEdges, so that edges that were fetched before one are not stored after it.
+	erasureCount atomic.Uint64
+	mutex        sync.Mutex
 	// sizes has the length of each file by its name. It is nil until the first use has listed the directory.
 	sizes      *simplelru.LRU[string, int64]
 	totalBytes int64
@@ -102,17 +105,47 @@ func (c *EdgeCache) loadEdges(key string) (objectEdges, error) {
 	return decodeEdges(data)
 }
 
-func (c *EdgeCache) storeEdges(key string, edges objectEdges) {
+// beginFetch returns the function that stores edges which are fetched from now on.
+func (c *EdgeCache) beginFetch(key string) (store func(objectEdges)) {
 	if c == nil {
-		return
+		return func(objectEdges) {}
 	}
+	erasureCount := c.erasureCount.Load()
+	return func(edges objectEdges) { c.storeEdges(key, edges, erasureCount) }
+}
+
+func (c *EdgeCache) storeEdges(key string, edges objectEdges, erasureCount uint64) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	if c.erasureCount.Load() != erasureCount {
+		return
+	}
 	name, data := path.Base(key), edges.encode()
 	if durable.CreateDirectory(c.fs, c.directory) == nil && durable.WriteBytes(c.fs, c.getPath(name), data) == nil {
 		defer c.lockSizes()()
 		c.addFileLocked(name, int64(len(data)))
 	}
+}
+
+// eraseEdges durably removes the files whose names isErased selects, including those of interrupted writes.
+func (c *EdgeCache) eraseEdges(isErased func(name string) bool) error {
+	if c == nil {
+		return nil
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.erasureCount.Add(1)
+	names, err := c.fs.List(c.directory)
+	for _, name := range names {
+		if err == nil && isErased(name) {
+			err = ignoreNotExist(c.fs.Remove(c.getPath(name)))
+			c.removeEdges(name)
+		}
+	}
+	if err == nil {
+		err = durable.SyncDirectory(c.fs, c.directory)
+	}
+	return ignoreNotExist(err)
 }
 
 func (c *EdgeCache) removeEdges(key string) {

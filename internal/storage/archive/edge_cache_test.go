@@ -24,7 +24,7 @@ func TestEdgeCacheEvictsTheLeastRecentlyUsedFiles(t *testing.T) {
 	cache := NewEdgeCache(vfs.NewMem(), "edges", 3*fileBytes)
 	for number := range 6 {
 		for range 2 {
-			cache.storeEdges(fmt.Sprint("chain/", number), edges)
+			cache.storeEdges(fmt.Sprint("chain/", number), edges, 0)
 		}
 		_, err := cache.loadEdges("chain/0")
 		require.NoError(t, err)

@@ -41,6 +41,8 @@ func (b *mockBucket) handleRequest(writer http.ResponseWriter, request *http.Req
 	switch stored, exists := b.objects[key]; {
 	case request.URL.Query().Has("list-type"):
 		b.writePage(writer, request)
+	case request.URL.Query().Has("versions"):
+		b.writeVersions(writer, request.URL.Query().Get("prefix"))
 	case request.Method == http.MethodPut && exists && request.Header.Get("If-None-Match") == "*":
 		writeS3Error(writer, http.StatusPreconditionFailed, "PreconditionFailed")
 	case request.Method == http.MethodPut:
@@ -62,6 +64,17 @@ func (b *mockBucket) handleRequest(writer http.ResponseWriter, request *http.Req
 		writer.Header().Set("ETag", formatETag(stored))
 		http.ServeContent(writer, request, "", time.Now(), bytes.NewReader(stored))
 	}
+}
+
+// writeVersions responds as an unversioned bucket does.
+func (b *mockBucket) writeVersions(writer io.Writer, prefix string) {
+	fmt.Fprint(writer, "<ListVersionsResult><IsTruncated>false</IsTruncated>")
+	for _, key := range slices.Sorted(maps.Keys(b.objects)) {
+		if strings.HasPrefix(key, prefix) {
+			fmt.Fprintf(writer, "<Version><Key>%s</Key><VersionId>null</VersionId></Version>", key)
+		}
+	}
+	fmt.Fprint(writer, "</ListVersionsResult>")
 }
 
 func (b *mockBucket) writePage(writer io.Writer, request *http.Request) {

@@ -60,7 +60,8 @@ func uploadFirstSegment(t *testing.T, store Store, mode PutMode) (*Archive, chai
 	segment, err := fixture.Storage.Shared.GetSegment(0)
 	require.NoError(t, err)
 	shared := archiver.Archives[storage.SharedChain]
-	require.NoError(t, shared.uploadSegment(t.Context(), fixture.Storage.Shared, segment, mode))
+	_, err = shared.uploadSegment(t.Context(), fixture.Storage.Shared, segment, mode)
+	require.NoError(t, err)
 	return shared, segment
 }
 

@@ -31,6 +31,7 @@ func TestS3Store(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, store.Put(t.Context(), "probe", strings.NewReader("x"), 1, ReplaceExisting))
 	checkStore(t, store)
+	t.Run("a revision erases all versions", func(t *testing.T) { checkVersionsAreErased(t, options) })
 
 	options.CredentialsFile = s3test.WriteCredentials(t, "wrong-secret")
 	denied, err := NewS3Store(options)

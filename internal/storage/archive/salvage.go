@@ -14,6 +14,10 @@ import (
 
 // OpenCopy implements chain.Archive. A chunk that fails to decrypt reads as zeros.
 func (a *Archive) OpenCopy(ctx context.Context, segment chain.Segment) (io.ReadCloser, error) {
+	return useStoredRevision(ctx, a, segment, a.openObjectCopy)
+}
+
+func (a *Archive) openObjectCopy(ctx context.Context, segment chain.Segment) (io.ReadCloser, error) {
 	file, err := a.openStoredSegment(ctx, segment)
 	if errors.Is(err, chain.ErrDamaged) && !errors.Is(err, chain.ErrNotArchived) {
 		return a.openLeadingChunks(ctx, a.getKey(segment))

@@ -70,6 +70,9 @@ type Store interface {
 	ListMissingNames(ctx context.Context, directory string, names []string) ([]string, error)
 	// Delete succeeds if the object is absent.
 	Delete(ctx context.Context, key string) error
+	// Erase durably deletes every version of each object in directory whose name starts with prefix and, unless before
+	// is empty, is below it.
+	Erase(ctx context.Context, directory, prefix, before string) error
 }
 
 // MarkerFileName is the file with which an operator marks a directory as an archive. An unmounted

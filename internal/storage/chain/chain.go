@@ -98,6 +98,8 @@ type Options struct {
 	// OnDamage is called with the number of a segment whose file or catalog record is damaged. It must
 	// not block. RepairCatalog and RepairSegment repair the damage.
 	OnDamage func(number uint64, cause error)
+	// OnRevision, unless nil, is called by CommitRevision, and by Open if the chain has a revision. It must not block.
+	OnRevision func()
 }
 
 func checkSizes(blockBytes int, segmentBytes int64) error {

@@ -48,6 +48,9 @@ func Open(fs vfs.FS, directory string, mark *Mark, options Options) (*Chain, err
 		}
 		return nil, fmt.Errorf("open chain %s: %w", directory, err)
 	}
+	if _, err := fs.Stat(fs.PathJoin(directory, revisionsFileName)); err == nil || c.HasPendingRevisions() {
+		c.reportRevision()
+	}
 	return c, nil
 }
 

@@ -41,6 +41,8 @@ type segmentBuilder struct {
 
 	// boundaries is the block index of the written file.
 	boundaries []boundary
+	// laterRevision is the latest one that a block of any copy has had.
+	laterRevision Revision
 }
 
 // newSealedBuilder returns the builder of the last revision that segment or plans have.
@@ -56,13 +58,20 @@ func newSealedBuilder(fs vfs.FS, directory string, segment Segment, plans planLi
 	return builder
 }
 
+// acceptsRevision also sets laterRevision.
 func (b *segmentBuilder) acceptsRevision(revision Revision) bool {
+	b.laterRevision = selectLaterRevision(b.laterRevision, revision)
 	return revision == b.revision ||
 		len(b.plans) > 0 && revision.Number < b.revision.Number && revision.IsAtLeast(b.minRevision)
 }
 
+// replaceFile falls back to a later revision of a sealed segment, whose commit this chain has not reached.
 func (b *segmentBuilder) replaceFile(copies []OpenCopyFunc) error {
 	file, err := b.buildFile(copies)
+	if errors.Is(err, ErrDamaged) && b.isSealed && b.laterRevision.Number > b.revision.Number {
+		b.revision, b.plans = b.laterRevision, nil
+		file, err = b.buildFile(copies)
+	}
 	if err != nil {
 		return err
 	}

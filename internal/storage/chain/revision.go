@@ -33,7 +33,19 @@ func (c *Chain) CommitRevision(plan *RevisionPlan) {
 	c.mutex.Unlock()
 	if isNew {
 		c.dropCachedEntries(plan.Segment)
+		c.reportRevision()
 	}
+}
+
+func (c *Chain) reportRevision() {
+	if c.options.OnRevision != nil {
+		c.options.OnRevision()
+	}
+}
+
+// GetCommittedRevision returns the last committed revision of a result of GetSegment.
+func (c *Chain) GetCommittedRevision(segment Segment) Revision {
+	return c.plans.Load().getTarget(segment)
 }
 
 // dropCachedEntries must follow a change of c.plans, which keeps the reads in progress from adding to the caches.
@@ -44,6 +56,14 @@ func (c *Chain) dropCachedEntries(segment Segment) {
 
 // HasPendingRevisions reports whether a committed revision is not complete.
 func (c *Chain) HasPendingRevisions() bool { return len(*c.plans.Load()) > 0 }
+
+// HasUnflushedRevisions reports whether a flush would add to ListPendingRevisions.
+func (c *Chain) HasUnflushedRevisions() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	plans := *c.plans.Load()
+	return len(plans) > 0 && !slices.Contains(c.durablePlans, plans[len(plans)-1])
+}
 
 // ListPendingRevisions returns each segment whose last committed revision is flushed but not complete, with that
 // revision. Before the flush, a restart would replay earlier operations against the revised file.
@@ -67,7 +87,7 @@ func (c *Chain) RewriteSegment(ctx context.Context, number uint64, output io.Wri
 	if err != nil {
 		return segment, err
 	}
-	target := c.plans.Load().getTarget(segment)
+	target := c.GetCommittedRevision(segment)
 	stored, err := c.getFiles().readLocalRevision(ctx, segment)
 	if target.Number > 0 && (err != nil || !stored.IsAtLeast(target)) {
 		if err = c.repairSegment(ctx, number, output, func(segmentEncoding) []OpenCopyFunc { return nil }); err == nil {
@@ -79,6 +99,22 @@ func (c *Chain) RewriteSegment(ctx context.Context, number uint64, output io.Wri
 	}
 	segment.Revision = stored
 	return segment, nil
+}
+
+// OpenLocalRevision opens the local file of a result of RewriteSegment, unless that has been replaced since.
+func (c *Chain) OpenLocalRevision(ctx context.Context, segment Segment) (SegmentFile, error) {
+	file, err := c.OpenLocalSegment(segment.Number)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := readFileRevision(ctx, file, segment)
+	if err == nil && stored != segment.Revision {
+		err = fmt.Errorf("segment %d has revision %d, expected %d", segment.Number, stored.Number, segment.Revision.Number)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // CompleteRevision records a result of ListPendingRevisions in the catalog. The caller has put the revision into the

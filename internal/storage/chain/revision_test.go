@@ -422,6 +422,20 @@ func TestRepairRefusesTheOriginalOfACompleteRevision(t *testing.T) {
 	f.requireModel()
 }
 
+func TestRepairOfALaggingChainTakesALaterRevisionAndKeepsIt(t *testing.T) {
+	f := newRevisionFixture(t, vfs.NewMem(), revisionOptions)
+	lagging := newRevisionFixture(t, vfs.NewMem(), revisionOptions)
+	f.commitRevision(f.listRedactions())
+	f.completeRevisions()
+	revised := f.readSegmentFile()
+	lagging.replaceFile(lagging.getPath(), corruptByte(f.original, 50))
+	require.NoError(t, lagging.chain.RepairSegment(t.Context(), revisedNumber, GetBytesCopy(revised)))
+	require.Equal(t, revised, lagging.readSegmentFile())
+
+	lagging.replaceFile(lagging.getPath(), corruptByte(revised, 50))
+	require.ErrorIs(t, lagging.chain.RepairSegment(t.Context(), revisedNumber, GetBytesCopy(f.original)), ErrDamaged)
+}
+
 func TestCatalogRepairKeepsTheRevision(t *testing.T) {
 	for _, lostNames := range []string{
 		"catalog", "revisions", "catalog revisions", "catalog 0000000001.segment", "catalog revisions 0000000001.segment",
