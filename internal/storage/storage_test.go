@@ -64,7 +64,7 @@ func TestCloseReleasesTheResidentTable(t *testing.T) {
 	store := opened.GetLane(storage.SharedChain).State
 	require.NoError(t, store.KeepResident([]byte("rows/"), rowtable.Layout{RowBytes: 2, KeyBytes: 1}))
 	rows := store.GetResidentTable()
-	rows.Put([]byte("ab"))
+	require.NoError(t, rows.Put([]byte("ab")))
 	require.NoError(t, opened.Close())
 	require.Zero(t, rows.GetRowCount())
 }
