@@ -98,8 +98,10 @@ func (f *spillFile) writeRows(target *spilledRows, buffer *rowBuffer, rowCount i
 	if f.getError() != nil || f.file == nil && !f.recordError(f.createFile()) {
 		return
 	}
+	length := (rowCount*packedRowSize + filePageBytes - 1) &^ (filePageBytes - 1)
 	if target.slotNumber == 0 {
-		f.slotCount++
+		// With a hole in each slot, the file system would take 20 s to free the file of 50 million rows.
+		f.slotCount, length = f.slotCount+1, slotBytes
 		target.slotNumber = f.slotCount
 	}
 	target.rowCount = rowCount
@@ -108,8 +110,8 @@ func (f *spillFile) writeRows(target *spilledRows, buffer *rowBuffer, rowCount i
 		target.firstKeys[start/blockRowCount] = block[0].key
 		target.checksums[start/blockRowCount] = crc32.Checksum(getRowBytes(block), checksumTable)
 	}
-	offset, length := target.getOffset(), min((rowCount*packedRowSize+filePageBytes-1)&^(filePageBytes-1), slotBytes)
-	_, err := f.file.WriteAt(getRowBytes(buffer[:])[:length], offset)
+	offset := target.getOffset()
+	_, err := f.file.WriteAt(getRowBytes(buffer[:])[:min(length, slotBytes)], offset)
 	f.recordError(err)
 	// The kernel would otherwise queue 30 s of these writes at once, ahead of the log's syncs.
 	durable.StartWriteback(f.file, offset, int64(length))
