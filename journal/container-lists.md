@@ -89,3 +89,41 @@ On `367f5d06`, 9 x 5 nodes ran once each at 350,000 writes a second with 100,000
 | All 45 | 25.3 | 105 | 200 |
 
 One index in each company thus costs 3.5%, within the limit. An index on every node costs 21%, more than before, because the rest has become cheaper.
+
+## Fifty million containers
+
+The rows need 4 GB, and the default limit is 1 GiB, so there was no index at that size.
+
+| Option | Result |
+|---|---|
+| Rows in a state store, and narrow columns in memory | Not built. The key and the filtered columns still take 18 bytes a row, which is the whole limit. |
+| The same without columns | Not built. Each iterator merges the unflushed rows, at an estimated 60 µs for each match. |
+| Rewrite single rows in a file | Not built. Each move would write a page of 4 KiB. |
+| **Spill whole chunks, and keep changed rows in memory** | Chosen. Below the limit nothing is written. |
+
+A chunk has sorted resident rows, which replace those in its slot of an unnamed file. Above the limit, chunks are written in turn. The checkpoint stays the only durable copy,
+so the spill file needs no recovery. After a failed read or write, or on a full disk, the node drops the index, and lists read histories.
+
+| Step, in `BenchmarkTable` with a third of the moves unreadable | First 128 rows of a voyage, ms | No match, ms |
+|---|---|---|
+| Before, with 4,056 MiB of heap | 15.5 | 432 |
+| Spilled chunks, with a label filter of 4 bytes a row instead of 1 | 13.3 | 28, and 750 for the slowest 1% |
+| A random multiplier for each chunk's filter, and overlapped reads of the label hashes (at a tenth of the size) | 10.2 | |
+| A second filter for each block of 64 rows (at a tenth of the size) | 2.6 | |
+
+These are medians of single runs on a loaded machine. We expected the read to be the cost of a match, but it was under half of 80 µs; the rest was spread over the merge and the comparison of 1,024 rows.
+Only reading fewer rows helped. The slow 1% were labels whose bits a few common locations covered, in every chunk at once.
+
+The checkpoint now defines each move once, which cut its loading from 96 to 23 s, and is written beside the updates. A move costs about 9 µs instead of 4.
+
+A real node then registered 50 million scattered containers, 5,000 for each voyage, with the default memory settings, while other tests loaded its cores. The figures are from one run, with a warm page cache.
+
+| | |
+|---|---|
+| First page of 100 rows through the SDK, median and p99 | 4.2 and 9.2 ms; after a restart, 1.6 and 3.5 ms |
+| A voyage without containers | 15 to 19 ms, and 29 to 43 ms |
+| The first build | 437 s, in which the node wrote 12 GB |
+| From a start until the index serves lists, five starts | 19 to 32 s, and once 135 s |
+| The node's peak memory | 3.0 GiB |
+
+That run also showed an exit of 20 s. Partly filled slots left a hole each, so the file had an extent for each chunk. A slot's first write now fills it.
