@@ -1,45 +1,18 @@
 package custody
 
-import (
-	"math"
-	"strings"
-	"sync"
-)
-
-const (
-	// maxCachedContainerCount limits an EventTimeCache. Past it, the cache is cleared.
-	maxCachedContainerCount = 1 << 16
-	// maxBoundReadCount limits the entries that one call of findEventTimeBound reads.
-	maxBoundReadCount = 8192
-)
+import "math"
 
 // EventTimeCache remembers upper bounds of the event times in containers' histories, so that the check of a new report
 // reads only the entries since the previous check. It must not be used on a ledger with entries of rule version 1,
 // whose event times have no limit. The zero value is ready, and it is safe for concurrent use.
 type EventTimeCache struct {
-	mutex  sync.Mutex
-	bounds map[string]eventTimeBound
+	bounds containerCache[eventTimeBound]
 }
 
 // eventTimeBound states that no entry of a history up to lastIndex has an event time after unixMilli.
 type eventTimeBound struct {
 	lastIndex uint64
 	unixMilli int64
-}
-
-func (c *EventTimeCache) getBound(number string) eventTimeBound {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.bounds[number]
-}
-
-func (c *EventTimeCache) setBound(number string, bound eventTimeBound) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.bounds == nil || len(c.bounds) == maxCachedContainerCount {
-		c.bounds = map[string]eventTimeBound{}
-	}
-	c.bounds[strings.Clone(number)] = bound
 }
 
 // newEventTimeSearch returns an isOldest function that stops at an entry before which no event time reaches eventTime.
@@ -92,7 +65,7 @@ func (f *Forecast) isLatestEventTime(container *Container, eventTime int64) (boo
 func (f *Forecast) findEventTimeBound(container *Container, eventTime int64) (int64, error) {
 	cached, isCached := f.cache.eventTimeBounds[container.Number]
 	if !isCached && f.EventTimes != nil {
-		cached = f.EventTimes.getBound(container.Number)
+		cached = f.EventTimes.bounds.getValue(container.Number)
 	}
 	bound := eventTimeBound{lastIndex: container.LastIndex}
 	if cached.lastIndex == bound.lastIndex {
@@ -119,11 +92,9 @@ func (f *Forecast) findEventTimeBound(container *Container, eventTime int64) (in
 		return 0, err
 	}
 	f.cache.eventTimeBounds[container.Number] = bound
-	// Containers with few recent entries would displace the busy ones.
-	const minCachedReadCount = 4
 	if f.EventTimes != nil && !IsForecastIndex(bound.lastIndex) &&
 		(cached.lastIndex > 0 || readCount >= minCachedReadCount) {
-		f.EventTimes.setBound(container.Number, bound)
+		f.EventTimes.bounds.setValue(container.Number, bound)
 	}
 	return bound.unixMilli, nil
 }

@@ -21,14 +21,17 @@ type Forecast struct {
 	HistoryReader
 	// EventTimes, unless nil, spares FindStaleBound the entries that an earlier Forecast has read.
 	EventTimes *EventTimeCache
-	// FindLocalSuccessor, unless nil, spares it the archived entries that committed too early for an event time. It
-	// returns zeros if the entry at index is local, and otherwise the first later entry that is.
+	// EarliestTimes, unless nil, does the same for FindEarliestTime.
+	EarliestTimes *EarliestTimeCache
+	// FindLocalSuccessor, unless nil, spares FindStaleBound the archived entries that committed too early for an event
+	// time. It returns zeros if the entry at index is local, and otherwise the first later entry that is.
 	FindLocalSuccessor func(index uint64) (successorIndex uint64, commitTime int64)
 	state              bufferedState
 	entries            map[uint64]ledger.Entry
 	// nextIndex is the forecast index of the next operation.
 	nextIndex uint64
 	cache     historyCache
+	readCount int
 }
 
 // StartForecast returns a Forecast on state.
@@ -36,9 +39,8 @@ func (r *HistoryReader) StartForecast(state contract.Reader) *Forecast {
 	f := &Forecast{HistoryReader: *r, state: bufferedState{state, map[string][]byte{}}}
 	f.entries, f.nextIndex = map[uint64]ledger.Entry{}, firstForecastIndex
 	f.cache.earliestTimes, f.cache.eventTimeBounds = map[string]cachedEarliestTime{}, map[string]eventTimeBound{}
-	readCount := 0
 	f.ReadEntry = func(index uint64) (ledger.Entry, error) {
-		if readCount++; readCount > MaxForecastReadCount {
+		if f.readCount++; f.readCount > MaxForecastReadCount {
 			return ledger.Entry{}, fmt.Errorf("%w: the limit is %d reads", ErrForecastTooLong, MaxForecastReadCount)
 		}
 		if entry, found := f.entries[index]; found {

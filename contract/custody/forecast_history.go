@@ -54,7 +54,7 @@ func (f *Forecast) FindEarliestTime(container *Container, isReversal bool) (int6
 	}
 	cached, found := f.cache.earliestTimes[container.Number]
 	if !found {
-		cached.unixMilli, cached.err = f.HistoryReader.FindEarliestTime(container, false)
+		cached.unixMilli, cached.err = f.loadEarliestTime(container)
 		f.cache.earliestTimes[container.Number] = cached
 	}
 	return cached.unixMilli, cached.err

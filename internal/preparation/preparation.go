@@ -55,6 +55,7 @@ type Preparer struct {
 	adoption      adoption
 	submitted     submittedContainers
 	eventTimes    custody.EventTimeCache
+	earliestTimes custody.EarliestTimeCache
 	ownProposals  atomic.Pointer[custody.OwnProposals]
 
 	reportAgreements atomic.Pointer[custody.ReportAgreementCache]

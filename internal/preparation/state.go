@@ -145,6 +145,7 @@ func (p *Preparer) runPassOnce(
 		query.ReleaseDuringWaits(held)
 		source := custodyquery.NewSource(query, p.Opener)
 		forecast := source.NewForecast()
+		forecast.EarliestTimes = &p.earliestTimes
 		if !p.HasVersion1History {
 			forecast.EventTimes = &p.eventTimes
 		}
