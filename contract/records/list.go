@@ -2,6 +2,8 @@ package records
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -13,9 +15,21 @@ const (
 	// MaxPageBytes is the size of the entries that a page of ListRecords aims
 	// for. It stops reading at twice this size.
 	MaxPageBytes = 2 << 20
+	// MaxSkippedCount is the number of deleted records after which a node ends a page, even an empty one.
+	MaxSkippedCount = 16_384
 	// sampleRecordCount records are read first, to estimate how many fit in a page.
 	sampleRecordCount = 64
 )
+
+// ScanLimitError ends a Lister's Scan that has skipped too many deleted rows. The page then ends too.
+type ScanLimitError struct {
+	// LastKey is the last key that the scan has passed.
+	LastKey string
+}
+
+func (e ScanLimitError) Error() string {
+	return fmt.Sprintf("the scan has reached its limit of deleted rows at the key %q", e.LastKey)
+}
 
 // Lister lists records from a source that can read entries in parallel.
 type Lister struct {
@@ -30,7 +44,7 @@ type Lister struct {
 
 // ListRecords returns up to limit records whose keys start with prefix and are
 // greater than the key after, in key order. next is the after argument that
-// continues the list, and is empty on the last page.
+// continues the list, and is empty on the last page. Any page can be empty.
 func (l Lister) ListRecords(prefix, after string, limit int) (page []Record, next string, err error) {
 	suffix, hasPrefix := strings.CutPrefix(after, prefix)
 	if !hasPrefix {
@@ -53,6 +67,9 @@ func (l Lister) ListRecords(prefix, after string, limit int) (page []Record, nex
 		}
 		return readErr == nil && !reader.hasNextPage
 	})
+	if limitErr, isLimited := errors.AsType[ScanLimitError](err); isLimited {
+		next, err = limitErr.LastKey, nil
+	}
 	if err = cmp.Or(err, readErr); err == nil {
 		err = reader.readGroup()
 	}

@@ -22,6 +22,8 @@ import (
 const (
 	flushEntryCount = 2_000_000
 	flushDirtyBytes = 128 << 20
+	// flushSkippedCount unflushed deletions take scans about 0.1 s. A merge can drop them only after a flush.
+	flushSkippedCount = 1 << 20
 )
 
 // Writer writes one lane's storage. It is used by one goroutine at a time.
@@ -149,7 +151,10 @@ func (w *Writer) Err() error {
 
 // GetFlushDemand returns the unflushed work as a fraction of the amount that calls for a flush.
 func (w *Writer) GetFlushDemand() float64 {
-	return max(float64(w.unflushedEntryCount)/flushEntryCount, float64(w.State.GetDirtyBytes())/flushDirtyBytes)
+	// Scans can make a flush due, but never make a write wait for one.
+	scanDemand := min(1, float64(w.State.CountSkippedDeletions())/flushSkippedCount)
+	return max(float64(w.unflushedEntryCount)/flushEntryCount, float64(w.State.GetDirtyBytes())/flushDirtyBytes,
+		scanDemand)
 }
 
 // BeginFlush captures the lane with its metadata, as storage.Lane.BeginFlush does.

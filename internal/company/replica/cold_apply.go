@@ -163,7 +163,7 @@ func (t *tieredRows) getPermanentBucket() uint64 {
 // visitAllRows visits the local and the cold rows of [start, end), which is within one keyspace. Only a restore may
 // call it, because it reads the archive.
 func (t *tieredRows) visitAllRows(ctx context.Context, start, end []byte, visit func(key, value []byte) bool) error {
-	return visitTieredRows(ctx, t.archived, &t.head, t.NewIterator(start, end), start, end, 0, visit)
+	return visitTieredRows(ctx, t.archived, &t.head, t.NewIterator(start, end), start, end, 0, rowVisitor{visit: visit})
 }
 
 // hasColdRow reports whether the archive has a row of key. Only a restore may call it.

@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/internal/storage/table"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -37,11 +38,18 @@ func readColdValue(ctx context.Context, store *cold.Store, head *cold.Head, key 
 	return reader.ReadValue(ctx, key)
 }
 
+// rowVisitor receives the rows of a scan, until one of its functions returns false.
+type rowVisitor struct {
+	visit func(key, value []byte) bool
+	// skip, unless nil, receives the keys of the deleted and the omitted rows.
+	skip func(key []byte) bool
+}
+
 // visitTieredRows merges local, an iterator over [start, end) within one keyspace, with the cold rows of that range. It
 // omits the rows below firstPosition that can be cold, and closes local.
 func visitTieredRows(
 	ctx context.Context, store *cold.Store, head *cold.Head, local *state.Iterator, start, end []byte,
-	firstPosition uint64, visit func(key, value []byte) bool,
+	firstPosition uint64, visitor rowVisitor,
 ) (err error) {
 	var archived cold.Reader
 	for _, source := range [...]*cold.Source{&recordSource, &requestIDSource, &refusalSource} {
@@ -54,8 +62,12 @@ func visitTieredRows(
 			firstPosition > 0 && findColdSource(key) != nil && findColdSource(key).GetPosition(key, value) < firstPosition
 	}
 	if err == nil {
-		err = archived.VisitMergedRows(ctx, local, start, end,
-			func(key, value []byte) bool { return isOmitted(key, value) || visit(key, value) })
+		err = archived.VisitMergedRows(ctx, local, start, end, func(row *table.Row) bool {
+			if row.IsDeleted || isOmitted(row.Key, row.Value) {
+				return visitor.skip == nil || visitor.skip(row.Key)
+			}
+			return visitor.visit(row.Key, row.Value)
+		})
 	}
 	return cmp.Or(local.Close(), err)
 }

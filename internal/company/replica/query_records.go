@@ -32,7 +32,8 @@ func (q *Query) GetRecord(key string) (records.Record, error) {
 // NewRecordLister returns a lister that is valid until the query ends.
 func (q *Query) NewRecordLister() records.Lister {
 	return records.Lister{
-		Scan: q.GetScan(records.Name), ReadEntry: q.GetEntryFunc(contract.Private), GetLineages: q.getLineages,
+		Scan:      q.getLimitedScan(records.Name, records.MaxSkippedCount),
+		ReadEntry: q.GetEntryFunc(contract.Private), GetLineages: q.getLineages,
 		Prefetch: func(indexes []uint64, limitBytes int) { q.PrefetchEntries(contract.Private, indexes, limitBytes) },
 	}
 }

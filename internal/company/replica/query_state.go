@@ -2,10 +2,13 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
@@ -89,16 +92,28 @@ func (q *Query) GetDisclosureIndex() contract.Reader { return rowReader{q, contr
 
 // GetScan returns the scanner of the state of the contract called name. Its
 // keys and values are valid only during a visit.
-func (q *Query) GetScan(name string) contract.ScanFunc {
+func (q *Query) GetScan(name string) contract.ScanFunc { return q.getLimitedScan(name, math.MaxInt) }
+
+// getLimitedScan is GetScan, but a scan ends with a records.ScanLimitError after maxSkippedCount deleted rows.
+func (q *Query) getLimitedScan(name string, maxSkippedCount int) contract.ScanFunc {
 	prefix := q.replica.options.Contracts.GetKeyPrefix(name)
 	return func(start, end []byte, visit func(key, value []byte) bool) error {
 		upperBound := slices.Concat(prefix, end)
 		if end == nil {
 			upperBound[len(prefix)-1]++
 		}
-		return q.scanRows(slices.Concat(prefix, start), upperBound, 0, func(key, value []byte) bool {
-			return visit(key[len(prefix):], value)
+		var limitErr error
+		skippedCount := 0
+		err := q.scanRows(slices.Concat(prefix, start), upperBound, 0, rowVisitor{
+			visit: func(key, value []byte) bool { return visit(key[len(prefix):], value) },
+			skip: func(key []byte) bool {
+				if skippedCount++; skippedCount == maxSkippedCount {
+					limitErr = records.ScanLimitError{LastKey: string(key[len(prefix):])}
+				}
+				return limitErr == nil
+			},
 		})
+		return cmp.Or(err, limitErr)
 	}
 }
 
@@ -107,9 +122,11 @@ func (q *Query) GetScan(name string) contract.ScanFunc {
 // firstRecordIndex. The query must read a View of both scopes. Keys and values are valid only during a visit.
 func (q *Query) ScanContractState(firstRecordIndex uint64, visit func(key, value []byte)) error {
 	for _, prefix := range []byte{execution.RateLimitKeyPrefix, execution.PrivateKeyPrefix, execution.SharedKeyPrefix} {
-		err := q.scanRows([]byte{prefix}, []byte{prefix + 1}, firstRecordIndex, func(key, value []byte) bool {
-			visit(key, value)
-			return true
+		err := q.scanRows([]byte{prefix}, []byte{prefix + 1}, firstRecordIndex, rowVisitor{
+			visit: func(key, value []byte) bool {
+				visit(key, value)
+				return true
+			},
 		})
 		if err != nil {
 			return err
@@ -121,7 +138,7 @@ func (q *Query) ScanContractState(firstRecordIndex uint64, visit func(key, value
 	return q.view.lanes[contract.Shared].VisitResidentRows(visit)
 }
 
-func (q *Query) scanRows(start, end []byte, firstRecordIndex uint64, visit func(key, value []byte) bool) error {
+func (q *Query) scanRows(start, end []byte, firstRecordIndex uint64, visitor rowVisitor) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -139,7 +156,7 @@ func (q *Query) scanRows(start, end []byte, firstRecordIndex uint64, visit func(
 	}
 	q.unlockLane()
 	local, head := rows.NewIterator(start, end), view.coldHeads[scope]
-	return visitTieredRows(q.ctx, q.replica.storage.Cold, head, local, start, end, firstRecordIndex, visit)
+	return visitTieredRows(q.ctx, q.replica.storage.Cold, head, local, start, end, firstRecordIndex, visitor)
 }
 
 // RecaptureTable calls sharedlane.Lane.RecaptureTable.

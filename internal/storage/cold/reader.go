@@ -139,34 +139,36 @@ func (r Reader) searchRuns(ctx context.Context, key []byte) (value []byte, found
 
 // LocalRows visits a node's own rows in ascending order.
 type LocalRows interface {
-	Next() bool
-	Key() []byte
-	Value() []byte
+	// NextRow returns the next row, which may be a deletion, or nil at the end.
+	NextRow() *table.Row
 	Err() error
 }
 
 // VisitMergedRows calls visit for the rows of local, an iterator over [startKey, endKey), and for the reader's rows of
-// the other keys in that range, until it returns false. The caller checks local for an error.
+// the other keys in that range, deletions included, until it returns false. A local deletion hides no archived row. The
+// caller checks local for an error.
 func (r Reader) VisitMergedRows(
-	ctx context.Context, local LocalRows, startKey, endKey []byte, visit func(key, value []byte) bool,
+	ctx context.Context, local LocalRows, startKey, endKey []byte, visit func(*table.Row) bool,
 ) error {
 	archived := r.NewIterator(startKey, endKey)
-	hasLocal, hasArchived := local.Next(), archived.Next(ctx)
-	for (hasLocal || hasArchived) && cmp.Or(local.Err(), archived.Err(), ctx.Err()) == nil {
+	localRow, hasArchived := local.NextRow(), archived.Next(ctx)
+	for (localRow != nil || hasArchived) && cmp.Or(local.Err(), archived.Err(), ctx.Err()) == nil {
 		// order compares the local key with the archived one. An exhausted side sorts last.
-		order, row := -1, table.Row{Key: local.Key(), Value: local.Value()}
-		if !hasLocal {
+		order, row := -1, localRow
+		if localRow == nil {
 			order = 1
 		} else if hasArchived {
 			order = bytes.Compare(row.Key, archived.GetRow().Key)
 		}
-		if order > 0 {
-			row = *archived.GetRow()
+		if order > 0 || order == 0 && row.IsDeleted {
+			row = archived.GetRow()
 		}
-		if !row.IsDeleted && !visit(row.Key, row.Value) {
+		if !visit(row) {
 			break
 		}
-		hasLocal = hasLocal && (order > 0 || local.Next())
+		if order <= 0 {
+			localRow = local.NextRow()
+		}
 		hasArchived = hasArchived && (order < 0 || archived.Next(ctx))
 	}
 	return cmp.Or(ctx.Err(), archived.Err())

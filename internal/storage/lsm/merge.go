@@ -18,12 +18,14 @@ type merge struct {
 	olderRuns []*run
 	// purge is nil for an ordinary merge.
 	purge *Purge
+	// rewritesAll means that no table is kept unread, because any may hold deletions.
+	rewritesAll bool
 }
 
 // estimateWrittenBytes leaves out the tables whose rows have all expired, and those that a purge of one run keeps.
 func (m *merge) estimateWrittenBytes() (byteCount int64) {
 	for _, input := range listTables(m.inputs) {
-		isKept := len(m.inputs) == 1 && !m.expiry.coversBucket(input.purgeBucket)
+		isKept := len(m.inputs) == 1 && !m.rewritesAll && !m.expiry.coversBucket(input.purgeBucket)
 		if !isKept && !m.expiry.coversBucket(input.lastBucket) {
 			byteCount += input.file.GetFileBytes()
 		}
@@ -70,7 +72,7 @@ func (m *merge) writeOutput(ctx context.Context, output *runWriter) error {
 	for _, group := range groupOverlappingTables(m.inputs) {
 		var err error
 		first := group.tables[0]
-		isAlone := len(group.tables) == 1 && !m.purge.overlapsRange(first.FirstKey, first.LastKey)
+		isAlone := len(group.tables) == 1 && !m.rewritesAll && !m.purge.overlapsRange(first.FirstKey, first.LastKey)
 		switch {
 		case isAlone && m.canDropUnread(first):
 		case isAlone && first.file.ContentBytes >= minKeptBytes && !m.expiry.coversBucket(first.purgeBucket):

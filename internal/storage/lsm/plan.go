@@ -22,6 +22,9 @@ func getMinTierBytes(options Options) int64 { return options.TableBytes / 256 }
 // for a second copy of its runs, and waits while they exceed roomBytes. The limit of a purge is purgeRoomBytes.
 func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, roomBytes, purgeRoomBytes int64) *merge {
 	for index, keyspace := range manifest.keyspaces {
+		if planned := keyspace.planDeletionMerge(byte(index), isBusy, roomBytes); planned != nil {
+			return planned
+		}
 		maxBytes := manifest.GetKeyspaceBytes(byte(index))
 		if keyspace.expiry != 0 {
 			maxBytes = max(maxBytes/minExpiringRunCount, minMergedRunCount*getMinTierBytes(options))

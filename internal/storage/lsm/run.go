@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -32,6 +33,8 @@ type run struct {
 	contentBytes, summaryBytes int64
 	// id is the hash of the digests of tables.
 	id uint64
+	// skippedCount counts the deletions that scans of the keyspace have skipped while the run was its oldest.
+	skippedCount atomic.Int64
 }
 
 // tableFile is a table of a run.

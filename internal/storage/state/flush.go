@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
@@ -27,6 +28,7 @@ type Flush struct {
 func (s *Store) BeginFlush(metadata []byte, attachments ...Attachment) *Flush {
 	s.cache.sealDirtyChunks()
 	s.flushCount++
+	s.skippedCount = new(atomic.Int64)
 	resident, rowFiles := s.beginResidentFlush()
 	batch := &lsm.Batch{
 		LaneIndex: s.laneIndex, Metadata: metadata, Attachments: append(rowFiles, attachments...),

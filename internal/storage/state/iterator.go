@@ -28,8 +28,16 @@ type Iterator struct {
 	isStoredConsumed bool
 
 	current table.Row
-	err     error
+	// isCurrentStored means that current is from a table, and not an unflushed row.
+	isCurrentStored bool
+	// deletionCount counts the deletions so far.
+	deletionCount int
+	err           error
 }
+
+// deletionSampleCount deletions of one scan are recorded at once, as if they were all like the last one. Fewer take
+// under 0.1 ms, and are not recorded.
+const deletionSampleCount = 1024
 
 // NewIterator returns an iterator over [start, end). A nil end is unbounded. It does no I/O and no
 // sorting, which happen in the first call of Next.
@@ -54,19 +62,44 @@ func (v *View) NewIterator(start, end []byte) *Iterator {
 
 // Next moves to the next row and reports whether there is one. See Err after it returns false.
 func (i *Iterator) Next() bool {
+	for {
+		if row := i.NextRow(); row == nil || !row.IsDeleted {
+			return row != nil
+		}
+	}
+}
+
+// NextRow is Next, but also stops at deleted and expired rows, which have IsDeleted. It returns nil at the end. The row
+// must not be modified and is valid until the next move or Close.
+func (i *Iterator) NextRow() *table.Row {
 	if i.view == nil || i.err != nil {
-		return false
+		return nil
 	}
 	if i.merger == nil {
 		i.merger = newRowMerger(i.view.unflushed, i.bounds)
 		i.cachedRow, i.hasCachedRow = i.merger.popRow()
 	}
-	for i.moveToNextKey() {
-		if _, isLive := getLiveValue(i.current, i.view.expiries[lsm.GetKeyspace(i.current.Key)]); isLive {
-			return true
-		}
+	if !i.moveToNextKey() {
+		return nil
 	}
-	return false
+	keyspace := lsm.GetKeyspace(i.current.Key)
+	if i.current.IsDeleted {
+		i.countDeletion(keyspace)
+	}
+	_, isLive := getLiveValue(i.current, i.view.expiries[keyspace])
+	i.current.IsDeleted = !isLive
+	return &i.current
+}
+
+// countDeletion lets the current row, a deletion, bring forward the flush or the merge that removes it.
+func (i *Iterator) countDeletion(keyspace byte) {
+	switch i.deletionCount++; {
+	case i.deletionCount%deletionSampleCount != 0:
+	case i.isCurrentStored:
+		i.view.tree.RecordSkippedDeletions(i.view.version, keyspace, deletionSampleCount)
+	default:
+		i.view.skippedCount.Add(deletionSampleCount)
+	}
 }
 
 func (i *Iterator) moveToNextKey() bool {
@@ -86,7 +119,7 @@ func (i *Iterator) moveToNextKey() bool {
 	case i.err != nil || !i.hasCachedRow:
 		return false
 	}
-	i.isStoredConsumed = order >= 0
+	i.isStoredConsumed, i.isCurrentStored = order >= 0, order > 0
 	if order > 0 {
 		i.current = *i.stored.GetRow()
 		return true

@@ -3,8 +3,8 @@
 // with caller-defined metadata. After a crash the caller replays the rest.
 //
 // The caller synchronizes a Store with its own sync.RWMutex. Put, Delete, ExpireRows, InstallRows,
-// Prefetch, Preload and BeginFlush need the write lock. Get, GetCached, NewIterator, NewView and
-// GetDirtyBytes need either lock. All other methods need none.
+// Prefetch, Preload and BeginFlush need the write lock. Get, GetCached, NewIterator, NewView,
+// GetDirtyBytes and CountSkippedDeletions need either lock. All other methods need none.
 package state
 
 import (
@@ -85,6 +85,8 @@ type Store struct {
 	// queriedRows passes results of ReadStored to InstallRows.
 	queriedRows chan LoadedRows
 
+	// skippedCount counts the unflushed deletions that scans have skipped since the last BeginFlush.
+	skippedCount *atomic.Int64
 	// flushCount numbers the calls of BeginFlush.
 	flushCount uint64
 	// commitMutex serializes the commits and guards committedFlushNumber.
@@ -118,7 +120,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 	stores := make([]*Store, laneCount)
 	for laneIndex := range stores {
 		cache := newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes) / int64(laneCount))
-		store := &Store{tree: tree, lanes: stores, laneIndex: laneIndex, cache: cache}
+		store := &Store{tree: tree, lanes: stores, laneIndex: laneIndex, cache: cache, skippedCount: new(atomic.Int64)}
 		store.residentBytes = cmp.Or(options.ResidentBytes, DefaultResidentBytes)
 		store.queriedRows = make(chan LoadedRows, maxQueriedRowCount)
 		for keyspace := range store.expiries {
@@ -210,6 +212,9 @@ func (s *Store) copyExpiries() (expiries [256]lsm.Expiry) {
 func (s *Store) GetDirtyBytes() int64 {
 	return s.cache.bytesSinceSeal
 }
+
+// CountSkippedDeletions returns how many unflushed deletions scans have skipped since the last BeginFlush.
+func (s *Store) CountSkippedDeletions() int64 { return s.skippedCount.Load() }
 
 // Err returns the first error of Get, a write, a flush or a merge, or the first damage that could not
 // be repaired. Once it is set, results may be incomplete and no Flush commits.

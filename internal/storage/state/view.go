@@ -18,6 +18,8 @@ type View struct {
 	version   *lsm.Version
 	expiries  [256]lsm.Expiry
 	isClosed  atomic.Bool
+	// skippedCount is the Store's when the view was taken.
+	skippedCount *atomic.Int64
 	// resident and residentSnapshot are nil unless KeepResident was called.
 	resident         *residentRows
 	residentSnapshot *rowtable.Snapshot
@@ -38,7 +40,10 @@ func (s *Store) NewView() *View {
 func (s *Store) captureView() *View {
 	// The order matters: the version must include every chunk that the snapshot omits as flushed.
 	unflushed := s.cache.snapshotUnflushedRows()
-	return &View{tree: s.tree, unflushed: unflushed, version: s.tree.AcquireVersion(), expiries: s.copyExpiries()}
+	return &View{
+		tree: s.tree, unflushed: unflushed, version: s.tree.AcquireVersion(), expiries: s.copyExpiries(),
+		skippedCount: s.skippedCount,
+	}
 }
 
 // GetUnflushedBytes returns the size of the rows that the view keeps in memory.
