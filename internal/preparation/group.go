@@ -106,7 +106,7 @@ func (p *Preparer) prepareGroup(group []*turn, held *slot) (prepared [][]item, _
 	}
 	ctx, cancel := context.WithTimeout(p.Lifetime, timeout)
 	defer cancel()
-	items, err := p.runPass(ctx, head.getPassInput(), held)
+	items, err := p.runPassUntilRefused(ctx, head, held)
 	return [][]item{items}, err
 }
 

@@ -1,6 +1,7 @@
 package preparation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,34 @@ var errEarlyRefusal = fmt.Errorf("%w", service.ErrInvalid)
 // limitCheck prepares a waiting request in the node's own state, only to check its limits. An SDK divides a refused
 // batch until the cause fails alone, but the refusal of a deferred one waits for the consortium. So the check precedes
 // the deferral.
-type limitCheck struct{ isDone atomic.Bool }
+type limitCheck struct {
+	isDone atomic.Bool
+	// refused ends, with the refusal as its cause, once the check has refused the request.
+	refused context.Context
+	refuse  context.CancelCauseFunc
+}
+
+func newLimitCheck() *limitCheck {
+	check := &limitCheck{}
+	check.refused, check.refuse = context.WithCancelCause(context.Background())
+	return check
+}
+
+// runPassUntilRefused is runPass for r alone. The refusal of its limitCheck ends a wait for the archive, which could
+// otherwise last until r is answered as pending.
+func (p *Preparer) runPassUntilRefused(ctx context.Context, r *backgroundRequest, held *slot) ([]item, error) {
+	if r.limitCheck == nil || r.isAnswered.Load() {
+		return p.runPass(ctx, r.getPassInput(), held)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.limitCheck.refused, cancel)()
+	items, err := p.runPass(ctx, r.getPassInput(), held)
+	if err != nil && !r.isAnswered.Load() {
+		err = cmp.Or(context.Cause(r.limitCheck.refused), err)
+	}
+	return items, err
+}
 
 // scheduleLimitCheck runs the limitCheck of r once r, or a confirmation, has waited for the delay of a deferral. So the
 // parts of a batch that arrive during an outage are checked at once.
@@ -32,14 +60,15 @@ func (p *Preparer) scheduleLimitCheck(entered *turn) {
 		defer r.limitCheck.isDone.Store(true)
 		// Once r is pending, only the preparation in the confirmed state may refuse it.
 		if err := p.checkLimits(r.request, input); err != nil && !r.isAnswered.Load() && r.deferral.closeUnlessSent() {
+			r.limitCheck.refuse(err)
 			p.refuseEarly(entered, err)
 		}
 	})
 }
 
 // checkLimits returns service.ErrInvalid if request exceeds a limit when it is prepared in the node's present state,
-// and a service.UnavailableTransactionsError if only a part of it needs an unreachable archive. It ignores any other
-// failure, which the confirmed state need not repeat.
+// and a service.UnavailableTransactionsError if only a part of it needs an archive that fails or hangs. It ignores any
+// other failure, which the confirmed state need not repeat.
 func (p *Preparer) checkLimits(request service.Request, input passInput) error {
 	ctx, cancel := context.WithTimeout(p.Lifetime, limitCheckTimeout)
 	defer cancel()

@@ -27,8 +27,9 @@ type pass struct {
 	// unflaggedDepartures caches ListUnflaggedDepartures by the container's HolderIndex.
 	unflaggedDepartures map[uint64][]uint64
 	// unreadable, unless nil, is the result of the pass, whatever completeItems returns.
-	unreadable   *service.UnavailableTransactionsError
-	skipsArchive bool
+	unreadable *service.UnavailableTransactionsError
+	// skipsArchive makes each read of an archived entry fail at once.
+	skipsArchive, hasArchiveTimedOut bool
 }
 
 func (p *pass) completeItems(ctx context.Context) error {

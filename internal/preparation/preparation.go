@@ -111,7 +111,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 			responder: &responder{done: done},
 		}
 		if mayWrite && len(request.Transactions) > 1 && !request.HasLinkedWrites && !items[0].operation.Atomic.IsValid() {
-			r.limitCheck = &limitCheck{}
+			r.limitCheck = newLimitCheck()
 		}
 		r.deferral.checkTime = now.Add(min(r.getReadTimeout()/2, maxDeferralDelay))
 		return r

@@ -109,11 +109,12 @@ type passInput struct {
 	items       []item
 	arrivalTime time.Time
 	// isConfirmed means that a confirmation of the state precedes the pass.
-	isConfirmed bool
+	isConfirmed  bool
+	skipsArchive bool
 }
 
 func (r *backgroundRequest) getPassInput() passInput {
-	return passInput{r.items, r.arrivalTime, r.needsPresentState}
+	return passInput{items: r.items, arrivalTime: r.arrivalTime, isConfirmed: r.needsPresentState}
 }
 
 // runPass completes a copy of the items of input. If a proof lacks a certificate, it obtains one and starts again.
@@ -141,6 +142,7 @@ func (p *Preparer) runPassOnce(
 	ctx context.Context, input passInput, held *slot,
 ) (items []item, chainSize uint64, err error) {
 	items = slices.Clone(input.items)
+	hasArchiveTimedOut := false
 	err = p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
 		query.ReleaseDuringWaits(held)
 		source := custodyquery.NewSource(query, p.Opener)
@@ -154,13 +156,21 @@ func (p *Preparer) runPassOnce(
 			forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 		}
 		now := advanceTime(input.arrivalTime, p.Service.GetProgress().GetPresentSharedTime())
-		started := &pass{p, query, source, forecast, now, items, map[uint64][]uint64{}, nil, false}
+		started := &pass{
+			Preparer: p, query: query, source: source, forecast: forecast, now: now, items: items,
+			unflaggedDepartures: map[uint64][]uint64{}, skipsArchive: input.skipsArchive,
+		}
+		started.guardArchiveReads(ctx)
 		err := started.completeItems(ctx)
+		hasArchiveTimedOut = started.hasArchiveTimedOut
 		if chainSize = query.GetProgress().Applied.Size; started.unreadable != nil {
 			return started.unreadable
 		}
 		return err
 	})
+	if err != nil && hasArchiveTimedOut {
+		err = p.listArchiveReaders(input, held, err)
+	}
 	if errors.Is(err, custody.ErrForecastTooLong) {
 		err = fmt.Errorf("%w: %w; split the request", errEarlyRefusal, err)
 	}

@@ -1,6 +1,7 @@
 package preparation
 
 import (
+	"context"
 	"errors"
 
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -19,15 +20,37 @@ func (p *pass) addUnreadableItem(next *item, err error) {
 	if p.unreadable == nil {
 		p.unreadable = &service.UnavailableTransactionsError{Cause: err}
 	}
-	if errors.Is(err, chain.ErrArchiveUnavailable) && !p.skipsArchive {
-		p.skipsArchive = true
-		readEntry := p.source.ReadEntry
-		p.source.ReadEntry = func(index uint64) (ledger.Entry, error) {
-			if index < p.query.GetProgress().Applied.Size && !p.query.IsSharedEntryLocal(index) {
-				return ledger.Entry{}, chain.ErrArchiveUnavailable
-			}
-			return readEntry(index)
-		}
-	}
+	p.skipsArchive = p.skipsArchive || errors.Is(err, chain.ErrArchiveUnavailable)
 	p.unreadable.Indexes = append(p.unreadable.Indexes, next.offset)
+}
+
+// guardArchiveReads makes the source of the pass obey skipsArchive, and set hasArchiveTimedOut once ctx ends a read.
+func (p *pass) guardArchiveReads(ctx context.Context) {
+	isArchived := func(index uint64) bool {
+		return index < p.query.GetProgress().Applied.Size && !p.query.IsSharedEntryLocal(index)
+	}
+	readEntry := p.source.ReadEntry
+	p.source.ReadEntry = func(index uint64) (ledger.Entry, error) {
+		if p.skipsArchive && isArchived(index) {
+			return ledger.Entry{}, chain.ErrArchiveUnavailable
+		}
+		entry, err := readEntry(index)
+		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && isArchived(index) {
+			p.hasArchiveTimedOut = true
+		}
+		return entry, err
+	}
+}
+
+// listArchiveReaders returns a service.UnavailableTransactionsError with the items of input that need the archive, or
+// else timeoutErr, with which a pass has timed out in a read of that archive.
+func (p *Preparer) listArchiveReaders(input passInput, held *slot, timeoutErr error) error {
+	ctx, cancel := context.WithTimeout(p.Lifetime, minReadTimeout)
+	defer cancel()
+	input.skipsArchive = true
+	_, _, err := p.runPassOnce(ctx, input, held)
+	if _, hasList := errors.AsType[*service.UnavailableTransactionsError](err); hasList {
+		return err
+	}
+	return timeoutErr
 }

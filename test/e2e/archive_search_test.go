@@ -19,7 +19,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/archive/s3test"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // startWithUnreachableArchive registers 30,000 containers, of which the first has archivedPosition. It then renames
@@ -114,10 +113,18 @@ func TestBatchIsDividedBeforeItIsPendingIfTheArchiveHangs(t *testing.T) {
 	require.NoError(t, os.WriteFile(company.Nodes[0].ConfigFile, text, 0o600))
 	require.NoError(t, c.StartAndWait(c.newContext(), company.Nodes...))
 
-	response := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/submit", fmt.Sprintf(
-		`{"timeout_ms": 6000, "transactions": [{"register": {"container": %q}},
-			{"correct": {"container": %q, "reference": %q, "seals": ["S2"]}}]}`,
-		clustertest.FormatContainerNumber(40_000), clustertest.FormatContainerNumber(0), archivedPosition))
-	require.Contains(t, []int{http.StatusAccepted, http.StatusServiceUnavailable}, response.StatusCode, response.Body)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, response.Body, "invalid_transactions") })
+	// The first timeout ends the node's read, and the second is longer than the wait before a request becomes pending.
+	for _, timeoutMillis := range []int{1000, 20_000} {
+		response := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/submit", fmt.Sprintf(
+			`{"timeout_ms": %d, "transactions": [{"register": {"container": %q}},
+				{"correct": {"container": %q, "reference": %q, "seals": ["S2"]}}]}`, timeoutMillis,
+			clustertest.FormatContainerNumber(40_000), clustertest.FormatContainerNumber(0), archivedPosition))
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+		var refusal nerovav1.Error
+		require.NoError(t, protojson.Unmarshal([]byte(response.Body), &refusal))
+		require.Len(t, refusal.InvalidTransactions, 1, response.Body)
+		require.EqualValues(t, 1, refusal.InvalidTransactions[0].Index)
+	}
+	// The refused requests have written nothing, and hold back no other.
+	c.commit(c.clients[company], client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(40_000)}))
 }
