@@ -195,6 +195,39 @@ def test_transaction_that_needs_an_unreachable_archive_fails_alone(tmp_path: Pat
     )
 
 
+@pytest.mark.parametrize("is_served_alone", [True, False])
+def test_batch_is_divided_at_the_first_list_of_unavailable_transactions(tmp_path: Path, is_served_alone: bool) -> None:
+    is_blocked, is_queued = threading.Event(), threading.Event()
+    attempts: list[list[str]] = []
+    committed_keys: list[str] = []
+
+    def handle_request(exchange: Exchange) -> None:
+        request = json.loads(exchange.read_body())
+        is_blocked.set()
+        is_queued.wait()
+        keys = [fields["put"]["key"] for fields in request["transactions"]]
+        attempts.append(keys)
+        invalid = [{"index": index} for index, key in enumerate(keys) if key.startswith("archived")]
+        if invalid and not (is_served_alone and len(invalid) == len(keys)):
+            exchange.send_json(503, {"code": StatusCode.UNAVAILABLE, "invalid_transactions": invalid})
+            return
+        committed_keys.extend(keys)
+        results = [{"status": "COMMITTED"}] * len(keys)
+        exchange.send_json(200, {"request_id": request["request_id"], "status": "COMMITTED", "results": results})
+
+    keys = ["a", "archived1", "b", "archived2", "c"]
+    with open_fake_client(tmp_path, handle_request, timeout_seconds=5) as client, Batcher(client) as batcher:
+        batcher.enqueue(PUT)
+        is_blocked.wait(TIMEOUT_SECONDS)
+        futures = [batcher.enqueue(Transaction(put=Put(key=key, value=1))) for key in keys]
+        is_queued.set()
+    expected_keys = keys if is_served_alone else ["a", "b", "c"]
+    assert committed_keys[1:] == expected_keys
+    assert [key for key, future in zip(keys, futures, strict=True) if not future.exception()] == expected_keys
+    assert attempts.count(keys) == 1
+    assert is_served_alone or ["archived2"] not in attempts
+
+
 @pytest.mark.xfail(reason="listed in docs/known-issues.md", raises=AssertionError, strict=True)
 def test_unavailable_transaction_fails_alone_after_an_unanswered_attempt(tmp_path: Path) -> None:
     code = StatusCode.UNAVAILABLE

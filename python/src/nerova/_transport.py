@@ -226,6 +226,7 @@ class Transport:
         attempt_seconds: float = _INITIAL_ATTEMPT_SECONDS,
         *,
         seeks_later_version: bool = True,
+        batch_length: int = 0,
         deadline: float | None = None,
     ) -> Response:
         """Repeat run_attempt until it succeeds, fails permanently, or the timeout has passed.
@@ -233,6 +234,7 @@ class Transport:
         Once an attempt has had an unknown outcome, the call cannot end with StatusError, because a later refusal
         says nothing about that attempt. UNIMPLEMENTED is permanent after a round over all nodes, or at once if
         seeks_later_version is false. A deadline from compute_deadline lets several runs share one timeout.
+        A refusal that names only a part of batch_length transactions is not repeated while the batch can be divided.
         """
         deadline = deadline or self.compute_deadline()
         backoff_seconds = _INITIAL_BACKOFF_SECONDS
@@ -258,7 +260,8 @@ class Transport:
                     failure = error
                 if error.code == StatusCode.UNAUTHENTICATED and self.reload_profile(is_forced=True) is not profile:
                     continue
-                if not is_retryable(error):
+                is_divisible = 0 < len(error.invalid_transactions) < batch_length and not has_unknown_outcome
+                if is_divisible or not is_retryable(error):
                     break
                 is_overloaded = error.code == StatusCode.RESOURCE_EXHAUSTED
                 if error.code == StatusCode.UNIMPLEMENTED:

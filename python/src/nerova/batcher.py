@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import itertools
 import os
 import threading
 from concurrent.futures import Future
@@ -180,14 +181,31 @@ class _SubmitQueue:
                 self._submit_batch(batch[: len(batch) // 2])
                 self._submit_batch(batch[len(batch) // 2 :])
                 return
-            # UNAVAILABLE names the increments whose records are in an unreachable archive.
-            invalid_transactions = error.invalid_transactions if isinstance(error, StatusError) else ()
-            failed_indexes = {invalid.index for invalid in invalid_transactions} or set(range(len(batch)))
-            for index in failed_indexes:
-                batch[index].future.set_exception(error)
-            if remainder := [queued for index, queued in enumerate(batch) if index not in failed_indexes]:
-                self._submit_batch(remainder)
+            self._fail_batch(batch, error)
             return
         self._accepted_names.update(*(queued.names for queued in batch))
         for queued, result in zip(batch, response.results, strict=True):
             queued.future.set_result(result)
+
+    def _fail_batch(self, batch: list[_QueuedTransaction], error: Exception) -> None:
+        """Fail the transactions that error names, or all if it names none, and submit the others in order.
+
+        UNAVAILABLE names those that need the archive. They are repeated apart from the others until one of them fails.
+        """
+        invalid_transactions = error.invalid_transactions if isinstance(error, StatusError) else ()
+        named_indexes = {invalid.index for invalid in invalid_transactions} or set(range(len(batch)))
+        is_unavailable = isinstance(error, StatusError) and error.code == StatusCode.UNAVAILABLE
+        is_repeated = is_unavailable and len(named_indexes) < len(batch)
+        remainder: list[_QueuedTransaction] = []
+        for is_named, indexes in itertools.groupby(range(len(batch)), named_indexes.__contains__):
+            part = [batch[index] for index in indexes]
+            if is_repeated:
+                self._submit_batch(part)
+                is_repeated = not is_named or not any(queued.future.exception() for queued in part)
+            elif is_named:
+                for queued in part:
+                    queued.future.set_exception(error)
+            else:
+                remainder += part
+        if remainder:
+            self._submit_batch(remainder)

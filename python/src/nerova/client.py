@@ -177,7 +177,12 @@ class Client:
 
         try:
             # A batch seeks no node of a later version, since a silent one would leave all of it pending.
-            return self._transport.run_with_failover(run_attempt, seeks_later_version=not is_batch, deadline=deadline)
+            return self._transport.run_with_failover(
+                run_attempt,
+                seeks_later_version=not is_batch,
+                batch_length=len(encoded.texts) if is_batch and not is_final else 0,
+                deadline=deadline,
+            )
         except UnknownOutcomeError as error:
             refusal = error.__cause__
             if not (is_admitted or is_final) and isinstance(refusal, StatusError) and _is_refused_everywhere(refusal):
