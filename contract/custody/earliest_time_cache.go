@@ -59,7 +59,8 @@ func (f *Forecast) loadEarliestTime(container *Container) (int64, error) {
 		cached.unixMilli, cached.err = f.HistoryReader.FindEarliestTime(container, false)
 		cached.firstIndex, cached.lastIndex = storedIndex, 0
 		// Until an entry follows the last time correction, the times of the earlier ones depend on the present time.
-		dependsOnClock := len(corrections) > 0 && storedIndex <= f.Clock.GetLastCorrectedIndex(corrections[len(corrections)-1])
+		dependsOnClock := len(corrections) > 0 &&
+			storedIndex <= f.Clock.GetLastCorrectedIndex(corrections[len(corrections)-1])
 		if dependsOnClock || f.readCount-firstReadCount < minCachedReadCount ||
 			(cached.err != nil && !errors.Is(cached.err, ErrHistoryTooLong)) {
 			return cached.unixMilli, cached.err

@@ -59,7 +59,8 @@ func TestScansThatSkipDeletionsStartAMergeThatDropsThem(t *testing.T) {
 			defer unmerged.Close()
 			for deletedCount := queuedRowCount; deletedCount > 0; scanCount++ {
 				require.Less(t, scanCount, 5)
-				view, liveCount := store.NewView(), 0
+				var liveCount int
+				view := store.NewView()
 				liveCount, deletedCount = countScannedRows(t, view)
 				view.Close()
 				require.Equal(t, 1, liveCount)
