@@ -46,6 +46,7 @@ The [known issues](../docs/known-issues.md) say which are still open.
 - [One budget for background work](background-budget.md)
 - [Where the backlog of an overload forms](overload.md)
 - [The queue of custody requests](preparation-queue.md)
+- [Work that grew with a history or with deletions](skipped-work.md)
 - [Refusals that pass through the log](final-refusals.md)
 - [The memory of requests and responses](request-memory.md)
 - [The audit, the export and the Python batcher](other-interfaces.md)
