@@ -35,7 +35,8 @@ A client times one call of each lane at a time. A call is late after three times
   answers no call in the next 5 ms, the client moves with all its calls. A stalled leader ends both waits at once, and causes no move.
 - **A second connection costs a handshake, and a stalled leader makes every client's call late.** A client dials only if its node also leaves a ping unanswered, or after 160 calls, and a process at most ten times a second.
 - **A refusal says nothing about the other attempt,** so it waits for that one's reply. Marking every repeated call as possibly written would have been shorter, but such a batch can no longer be divided.
-- **Python runs a repeatable request on a thread of its own,** because its HTTP library has no way to wait for two responses.
+- **Python's first version ran each repeatable request on a thread,** because its HTTP library cannot wait for two responses. On a busy machine that raised a read's median from 1.3-1.7 to 2.5-2.9 ms.
+  A subclass of the TLS socket now resumes its read after short timeouts, and only a repetition gets a thread.
 - **The leader's capacity includes its connections.** Its failure makes all its clients shake hands, which took 2.8 s for [4,100](client-placement.md), so it attracts 76 and keeps 153. The node applies both
   thresholds and sends one bit, so the two SDKs share the rule. A Go client that had to leave a busy leader waits eight times as long before it returns.
 

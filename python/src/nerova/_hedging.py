@@ -1,13 +1,19 @@
 """The repetition of a late request at a second node."""
 
+import contextlib
+import functools
+import math
+import ssl
 import threading
+import time
 from collections.abc import Callable, Hashable
-from concurrent.futures import Future, as_completed, wait
-from typing import TypeVar
+from concurrent.futures import Future
+from typing import Any, Generic, TypeVar
 
-from nerova.errors import StatusError
+from nerova.errors import NerovaError, StatusError
 
 Response = TypeVar("Response")
+Result = TypeVar("Result")
 
 # A request is late after _LATE_FACTOR times the median latency of its kind.
 _LATE_FACTOR = 3
@@ -21,6 +27,10 @@ _INITIAL_CREDIT = 2 * _REPEAT_COST
 _MAX_CREDIT = 10 * _REPEAT_COST
 # A stalled leader ends the wait of both nodes at once, so the first counts as slow only this long after the second.
 _RACE_SECONDS = 0.005
+# A timeout of 0 would make a socket non-blocking.
+_MIN_WAIT_SECONDS = 0.001
+
+_current = threading.local()
 
 
 class RepeatPolicy:
@@ -64,21 +74,82 @@ def start_request(send: Callable[[], Response]) -> Future[Response]:
     try:
         threading.Thread(target=resolve_future, name="nerova-request", daemon=True).start()
     except RuntimeError:
+        _current.race = None
         resolve_future()
     return future
 
 
-def select_attempt(
-    first: Future[Response], second: Future[Response], is_final: Callable[[BaseException], bool]
-) -> tuple[Future[Response], bool]:
-    """Return the attempt that decides the request, and whether the first node was slower than the second.
+class Race(Generic[Response]):
+    """A request on the calling thread, and its repetition on another once it is late.
 
-    A failure for which is_final is false says nothing about the other attempt, so that is awaited. If both fail, an
-    unknown outcome outweighs a refusal.
+    A thread for each first attempt would double the latency of a read, so a RacingSocket reports its waits instead.
     """
-    for future in as_completed([first, second]):
-        error = future.exception()
-        if error is None or is_final(error):
-            return future, not wait([first], _RACE_SECONDS).done
-    is_second_refused = isinstance(second.exception(), StatusError)
-    return first if is_second_refused or not isinstance(first.exception(), StatusError) else second, False
+
+    def __init__(
+        self,
+        late_seconds: float,
+        start_repetition: Callable[[], Future[Response] | None],
+        is_final: Callable[[BaseException], bool],
+    ) -> None:
+        """start_repetition may decline. A failure for which is_final is false says nothing about the other attempt."""
+        self._late_time = time.monotonic() + late_seconds
+        self._start_repetition = start_repetition
+        self._is_final = is_final
+        self._repetition: Future[Response] | None = None
+        self._has_repetition_won = False
+        self.is_first_abandoned = False
+
+    def run_attempts(self, send: Callable[[], Response]) -> Response:
+        """Return the first outcome. If both attempts fail, an unknown outcome outweighs a refusal."""
+        _current.race = self
+        try:
+            return send()
+        except NerovaError as error:
+            if self._repetition is None or self._is_final(error):
+                raise
+            other = self._repetition.exception()
+            if isinstance(other, StatusError) and not self._is_final(other):
+                raise
+        finally:
+            _current.race = None
+        return self._repetition.result()
+
+    def wait_for_socket(self, connection: ssl.SSLSocket, operation: Callable[[], Result]) -> Result:
+        """Run an operation that can be resumed after a timeout, within the timeout of connection."""
+        timeout = connection.gettimeout()
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        try:
+            while self._late_time < deadline:
+                connection.settimeout(max(self._late_time - time.monotonic(), _MIN_WAIT_SECONDS))
+                with contextlib.suppress(TimeoutError):
+                    return operation()
+                self._handle_late_time()
+            connection.settimeout(timeout and max(deadline - time.monotonic(), _MIN_WAIT_SECONDS))
+            return operation()
+        finally:
+            connection.settimeout(timeout)
+
+    def _handle_late_time(self) -> None:
+        if self._has_repetition_won:
+            self.is_first_abandoned = True
+            raise ConnectionAbortedError("another node has answered the request")
+        self._repetition = self._repetition or self._start_repetition()
+        is_open = self._repetition is not None
+        if self._repetition and self._repetition.done():
+            error = self._repetition.exception()
+            is_open = self._has_repetition_won = error is None or self._is_final(error)
+        self._late_time = time.monotonic() + _RACE_SECONDS if is_open else math.inf
+
+
+class RacingSocket(ssl.SSLSocket):
+    """Lets the calling thread's Race, if any, interrupt a handshake or a read."""
+
+    def do_handshake(self, block: bool = False) -> None:
+        self._run_operation(functools.partial(super().do_handshake, block))
+
+    def read(self, len: int = 1024, buffer: Any = None) -> Any:  # noqa: ANN401 - The result depends on buffer.
+        return self._run_operation(functools.partial(super().read, len, buffer))
+
+    def _run_operation(self, operation: Callable[[], Result]) -> Result:
+        race: Race[object] | None = getattr(_current, "race", None)
+        return race.wait_for_socket(self, operation) if race else operation()

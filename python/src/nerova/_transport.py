@@ -8,7 +8,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Hashable, Mapping
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from typing import TypeVar
 from urllib.parse import quote, urlencode
 
@@ -17,7 +17,7 @@ from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
 from nerova._abortable import AbortableRequest
 from nerova._codec import decode_message, encode_value
-from nerova._hedging import RepeatPolicy, select_attempt, start_request
+from nerova._hedging import Race, RacingSocket, RepeatPolicy, start_request
 from nerova.document import parse_json
 from nerova.errors import NerovaError, NotFoundError, StatusCode, StatusError
 from nerova.messages import Error
@@ -160,6 +160,7 @@ class Transport:
                 raise StatusError(StatusCode.FAILED_PRECONDITION, "the client is closed")
             pools = {} if is_exclusive else self._pools
             if node_url not in pools:
+                self._source.tls_context.sslsocket_class = RacingSocket
                 pools[node_url] = urllib3.connection_from_url(
                     node_url,
                     ssl_context=self._source.tls_context,
@@ -316,22 +317,23 @@ class Transport:
             return self.send_request(attempt, target, body)
         with self._get_lock():
             late_seconds = self._repeats.begin_request(kind)
-        start_time = time.monotonic()
-        selected = first = start_request(lambda: self.send_request(attempt, target, body))
-        is_late = not wait([first], late_seconds).done
-        with self._get_lock():
-            self._repeats.record_latency(kind, time.monotonic() - start_time)
-            is_repeated = is_late and self._repeats.take_repetition()
-        if is_repeated:
+
+        def start_repetition() -> Future[urllib3.BaseHTTPResponse] | None:
+            with self._get_lock():
+                if not self._repeats.take_repetition():
+                    return None
             repetition = dataclasses.replace(attempt, node_url=other_urls[0])
-            selected, is_first_slow = select_attempt(
-                first,
-                start_request(lambda: self.send_request(repetition, target, body)),
-                lambda error: body is None and isinstance(error, NotFoundError),
-            )
-            if is_first_slow:
+            return start_request(lambda: self.send_request(repetition, target, body))
+
+        start_time = time.monotonic()
+        race = Race(late_seconds, start_repetition, lambda error: body is None and isinstance(error, NotFoundError))
+        try:
+            return race.run_attempts(lambda: self.send_request(attempt, target, body))
+        finally:
+            with self._get_lock():
+                self._repeats.record_latency(kind, time.monotonic() - start_time)
+            if race.is_first_abandoned:
                 self.leave_node(attempt.node_url)
-        return selected.result()
 
     def _resolve_shared_position(self, attempt: Attempt) -> None:
         """Observe a private position that covers the shared one, because a read's header has only one position."""
