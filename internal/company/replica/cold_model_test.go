@@ -441,7 +441,11 @@ func (m *coldModel) startComparison(node *coldNode, view *replica.View) (compare
 		_, isUsed := query.FindRequestOrDeferral(id)
 		indexes, historyErr := query.ListRecordIndexes(key, historyEnd, historyCount)
 		actual = []any{localRecord{value, record.Version}, isUsed, query.FindRefusal(id) != nil, fmt.Sprint(indexes)}
-		scanErr := query.GetScan(records.Name)([]byte(startKey), []byte("key7"), func(key, _ []byte) bool {
+		scan := query.GetScan(records.Name)
+		if len(key)%2 == 0 {
+			scan = query.ScanRecordsInSteps
+		}
+		scanErr := scan([]byte(startKey), []byte("key7"), func(key, _ []byte) bool {
 			actual = append(actual, string(key))
 			return len(actual) < 40
 		})

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"errors"
 	"runtime"
 
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -41,4 +43,16 @@ func (r *Replica) ReencodeMetadata(data []byte) (encoded []byte, rowCount uint64
 	}
 	decoded := &Replica{id: r.id, options: r.options, metadata: stored.metadata}
 	return decoded.encodeMetadata(nil), stored.refusalRowCount, len(stored.outbox.refusals), nil
+}
+
+// ScanRecordsInSteps scans the records, and resumes after every two deleted rows as the next page of a list does.
+func (q *Query) ScanRecordsInSteps(start, end []byte, visit func(key, value []byte) bool) error {
+	for {
+		err := q.getLimitedScan(records.Name, 2)(start, end, visit)
+		limitErr, isLimited := errors.AsType[records.ScanLimitError](err)
+		if !isLimited {
+			return err
+		}
+		start = append([]byte(limitErr.LastKey), 0)
+	}
 }
