@@ -110,11 +110,12 @@ so the spill file needs no recovery. After a failed read or write, or on a full 
 | Spilled chunks, with a label filter of 4 bytes a row instead of 1 | 13.3 | 28, and 750 for the slowest 1% |
 | A random multiplier for each chunk's filter, and overlapped reads of the label hashes (at a tenth of the size) | 10.2 | |
 | A second filter for each block of 64 rows (at a tenth of the size) | 2.6 | |
+| The same at the full size, with 1,027 MiB of heap | 1.6 | 12 |
 
 These are medians of single runs on a loaded machine. We expected the read to be the cost of a match, but it was under half of 80 µs; the rest was spread over the merge and the comparison of 1,024 rows.
 Only reading fewer rows helped. The slow 1% were labels whose bits a few common locations covered, in every chunk at once.
 
-The checkpoint now defines each move once, which cut its loading from 96 to 23 s, and is written beside the updates. A move costs about 9 µs instead of 4.
+The checkpoint now defines each move once, which cut its loading from 96 to 17 s, and is written beside the updates. A move costs 9 to 12 µs instead of 4.
 
 A real node then registered 50 million scattered containers, 5,000 for each voyage, with the default memory settings, while other tests loaded its cores. The figures are from one run, with a warm page cache.
 

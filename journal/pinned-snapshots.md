@@ -40,3 +40,16 @@ The format's checksum is a running one, so each extent can be verified alone, an
 
 - **The pin precedes the hashing.** Before, a restart during the hashing lost that snapshot on the node. The budget makes this period longer, so a node now hashes an unfinished pin after its start.
 - **A node checks each chunk against its own digest.** Damage is repaired from the parity or refused, and so no longer makes an honest company look false.
+
+## Measurement
+
+`go test ./internal/snapshot -run none -bench Snapshot -benchtime 1x -containers 50000000` ran once for each version, without a budget, on a shared machine with a warm page cache. The snapshot had 3,449 MB.
+
+| | Before | After |
+|---|---|---|
+| Written at a point, MB | 3,449 | 20 |
+| Hashing and storing, s | 8.8 | 8.2 |
+| Serving from one core, MB/s | 4,202 | 414 |
+
+With the table in memory, at 5 million containers, the time fell from 1.2 to 0.7 s. At 50 million, most pages are now [read from the files](row-table.md#rows-on-the-disk), which takes that gain back.
+A node sends a company at most 32 MiB/s, so serving one takes under a tenth of a core.
