@@ -54,3 +54,35 @@ A participant's polls wait in the same way. If more voters answer late than can 
 - **The link that a majority needs hid packet loss.** With a fifth of the leader's messages late, three of four links are rarely late at once, and it led for over 30 s. One late link
   to a punctual node now counts too, if most links were late within 1.5 s.
 - **The benchmark blamed a fault for the next one.** Writes that were due just before the next fault made a recovery read "never".
+- **Each node's own timeout for a lost probe moved a leader in an outage of other companies.** The leader had lost a small probe, and counted as cut off 6 s before followers that had lost a large one. All now get the longer timeout.
+- **A repeated batch's buffer was reused** while the second connection could still be reading it. A review found that.
+
+## Results
+
+The cloud case, 9 x 5 nodes at 44,000 writes a second on one machine of 32 cores, with each fault on for 4 s. Three runs each, alternating; the later version has other changes too. A cell has the longest
+pause of the company's handoffs in ms, and the seconds until they held their limit again. About 4 s means "until the fault ended".
+
+```sh
+nerova bench --dir D --rate 44000 --warmup 4s --seed 1 --containers 200000 --fault-duration 4s --fault-interval 7s --faults KINDS
+```
+
+| The leader's fault | Before | After |
+|---|---|---|
+| Paused for 300 of each 350 ms | 737-1,492; 3.9-4.1 | 408-983; 1.2-1.3 |
+| 150 ms more each way to other companies | 773-1,693; 4.2-4.3 | 567-757; 1.3-1.5 |
+| 50 kB/s to other companies | 987-3,865; 2.4 to never | 741-1,394; 1.4-1.5 |
+| Sends nothing to other companies | 1,816-2,684; 2.3-2.7 | 805-1,042; 1.1-1.6 |
+| Paused throughout | 659-859; 0.5-1.1 | 714-868; 0.8-1.0 |
+| 50 ms more for each sync | 45-114; 0 | **159-266; 0-1.5** |
+
+- The other companies' handoffs paused for at most 585 ms, and held their limit after at most 1.2 s. Each later run had five transfers for these six faults and a stuttering follower, since a leader that is paused throughout is replaced by an election.
+- **A slow disk got worse.** The move that now follows may cost more than the disk did, since a commit can do without the leader's copy. That was not examined.
+- **A route that carries no batch can pause handoffs for over a second.** A shorter confirmation would also move leaders when other companies fail, because a follower's probes notice that up to 0.8 s later.
+- The private figures of these runs say little. Most windows had late private writes in all companies when a fault ended, which rewrote and synced 45 files on the one disk, and the later version had more of them, with pauses of up to 143 ms.
+  Clearing a fault now skips the nodes that it does not concern; the runs were not repeated.
+
+One client read a record every 2 ms for 4 s, while its node was paused for 300 of each 350 ms. In three runs on a busy machine, the slowest read took 305 ms before and 22 to 24 ms after in Go, and 304 to 310 ms before and 39 to 58 ms after in Python.
+What writing to the leader gains by itself was not measured: on one machine, the round trip that it saves is below the noise.
+
+**Bursts of stolen time can still go unanswered.** On 45 machines in the cloud case, leaders moved four times in 180 s. One new leader then lost about one of its four cores for 100 s, with a private p99 of 40 to 100 ms, and stayed.
+The logs do not show its figures. Its sampled delays were probably within the margin of 20 ms above 1.5 times the candidates' peaks, since those machines lost time too. A smaller margin was not tried.

@@ -44,7 +44,8 @@ func (c *Cluster) ClearFaults(ctx context.Context, nodes ...*Node) error {
 	}
 	affected := slices.DeleteFunc(c.ListNodes(), func(node *Node) bool {
 		state, err := fault.ReadState(node.ConfigFile)
-		return err == nil && state.Sequence == 0
+		// Each update syncs a file, and dozens at once would delay the commits on a shared disk.
+		return err == nil && (state.Sequence == 0 || !slices.Contains(nodes, node) && !hasFaultToward(state, nodes))
 	})
 	return c.UpdateFaults(ctx, affected, func(node *Node, state *fault.State) {
 		if slices.Contains(nodes, node) {
@@ -57,6 +58,14 @@ func (c *Cluster) ClearFaults(ctx context.Context, nodes ...*Node) error {
 			delete(state.Delays, peer)
 			delete(state.Bandwidths, peer)
 		}
+	})
+}
+
+func hasFaultToward(state *fault.State, nodes []*Node) bool {
+	return slices.ContainsFunc(formatPeers(nodes), func(peer string) bool {
+		_, hasDelay := state.Delays[peer]
+		_, hasBandwidth := state.Bandwidths[peer]
+		return hasDelay || hasBandwidth || slices.Contains(state.DropsTo, peer) || slices.Contains(state.DropsFrom, peer)
 	})
 }
 
