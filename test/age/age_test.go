@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/growth"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -40,6 +41,10 @@ const (
 	tablesFigure = "file bytes ledger/current/tables/N-N.blob"
 )
 
+// maxColdRunCount bounds the runs of the cold tier, each of which has one table here. The number of exports depends on
+// the machine's speed. Up to 4,095 of them leave each index at most 8 runs in each of 4 tiers.
+const maxColdRunCount = int64(cold.IndexCount) * 8 * 4
+
 // limits holds the budgets that no setting scales. A new cache belongs here, with the constant that bounds it.
 var limits = map[string]int64{
 	reportLogFigure:            293 << 20,
@@ -50,8 +55,10 @@ var limits = map[string]int64{
 	"file bytes join-snapshots/N.starts":  4 << 10,
 	"file bytes join-snapshots/N.digests": 4 << 10,
 	// The log between two flushes, what a lagging member needs, and the free segments.
-	"file bytes log/current/N.wal": (192 + 256 + 512) << 20,
-	"file count log/current/N.wal": 64,
+	"file bytes log/current/N.wal":              (192 + 256 + 512) << 20,
+	"file count log/current/N.wal":              64,
+	"file bytes archive-cache/cold/N-N.catalog": 200 * maxColdRunCount,
+	"file count archive-cache/cold/N-N.table":   maxColdRunCount,
 	// The first checkpoint is written after ten minutes.
 	"file bytes container-index/checkpoint":      200 * fleetSize,
 	"heap bytes internal/company/containerindex": 64 << 20, // defaultUndoCapacity
@@ -59,6 +66,7 @@ var limits = map[string]int64{
 	"heap bytes internal/contract/groupkey":      16 << 20, // maxGroupCount
 	"heap bytes internal/storage/archive":        48 << 20, // the edges of chain.maxOpenSegments
 	"heap bytes internal/storage/chain":          32 << 20, // maxCachedBlockBytes
+	"heap bytes internal/storage/cold":           32 << 20, // cachedPageCount and cachedBlockCount
 	"heap bytes internal/storage/keyindex":       16 << 20, // defaultBatchSize
 	"heap bytes internal/storage/wal":            64 << 20, // Options.CacheBytes
 	"heap bytes consensus/local/raft":            64 << 20, // the entries in that cache
@@ -81,6 +89,10 @@ func (c *agingConsortium) getRule(figure string) growth.Rule {
 		return growth.Rule{Noise: 64 << 10}
 	case figure == "row bytes d": // The ids of the nodes' own recent requests.
 		return growth.Rule{Noise: 4 << 10}
+	case figure == "row bytes h", figure == "row bytes n": // The writes of keepWriting since the last purge or expiry.
+		return growth.Rule{Noise: 1 << 10}
+	case figure == "start operations current/tables/N-N.blob": // Purges and merges vary the files, of 4 operations each.
+		return growth.Rule{Noise: 16 * 4}
 	case strings.HasPrefix(figure, "file bytes"):
 		return growth.Rule{Noise: 256}
 	case strings.HasPrefix(figure, "row bytes"):
