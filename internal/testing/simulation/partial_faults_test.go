@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/test/knownbug"
 	"github.com/nerova-freight/ledger/test/slowtest"
 )
 
@@ -89,6 +90,8 @@ type faultSchedule struct {
 	impairedNode, mutedNode *node
 	writes                  []*timedWrite
 	loadEndTime             time.Duration
+	// longestPause is that of any writes under any fault so far.
+	longestPause time.Duration
 }
 
 type timedWrite struct {
@@ -239,7 +242,7 @@ func (s *faultSchedule) runFault(t *testing.T, name string) {
 			case kind == "follower", !isShared && (kind != "leader" || sender != victim):
 				pauseLimit = map[bool]time.Duration{false: privateLimit, true: sharedLimit}[isShared]
 			case isShared && (name == "leader-one-way-route" || name == "leader-narrow-route"):
-				// These routes carry no batch, so the pause lasts until the leader has been replaced.
+				// These routes carry no batch, so the pause lasts until the leader has been replaced, which is a known issue.
 				pauseLimit, recoveryLimit = maxSlowTime, maxSlowTime
 			case kind == "leader", name == "company-outage" && sender != victim:
 				pauseLimit, recoveryLimit = maxPause, maxSlowTime
@@ -248,6 +251,7 @@ func (s *faultSchedule) runFault(t *testing.T, name string) {
 				recoveryLimit = pauseLimit
 			}
 			pause, recoveryTime := s.measureImpact(sender, isShared, startTime)
+			s.longestPause = max(s.longestPause, pause)
 			const format = "%s at %s: writes of %s (shared: %t) paused for %s, and were late until %s"
 			if pause > pauseLimit || recoveryTime > recoveryLimit {
 				t.Errorf(format, name, victim.name, sender.name, isShared, pause, recoveryTime)
@@ -258,27 +262,44 @@ func (s *faultSchedule) runFault(t *testing.T, name string) {
 	}
 }
 
-// The cloud case: 2 ms are added to each sync, and a round trip between companies takes 20 ms.
+// runPartialFaults returns the longest pause in the cloud case: 2 ms are added to each sync, and a round trip between
+// companies takes 20 ms.
+func runPartialFaults(t *testing.T, options Options, names ...string) time.Duration {
+	s := &faultSchedule{}
+	require.NoError(t, runWorld(options, 1, []int{3, 3, 3, 3}, func(w *world) {
+		s.world, w.linkLatency = w, 10*time.Millisecond
+		w.frameFilters = []frameFilter{func(from, _ *node, _ []wire.Message) bool { return from != s.mutedNode }}
+		for _, node := range w.listNodes() {
+			node.diskDelay = 2 * time.Millisecond
+		}
+		s.reportConditions()
+		w.runFor(3 * time.Second)
+		for _, name := range names {
+			s.runFault(t, name)
+		}
+		w.requireProgress()
+	}))
+	return s.longestPause
+}
+
 func TestPartialFaultSeeds(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		options.Seed += 4 * (*firstSeed - 1)
-		require.NoError(t, runWorld(options, 1, []int{3, 3, 3, 3}, func(w *world) {
-			s := &faultSchedule{world: w}
-			w.linkLatency = 10 * time.Millisecond
-			w.frameFilters = []frameFilter{func(from, _ *node, _ []wire.Message) bool { return from != s.mutedNode }}
-			for _, node := range w.listNodes() {
-				node.diskDelay = 2 * time.Millisecond
-			}
-			s.reportConditions()
-			w.runFor(3 * time.Second)
-			names := slices.Sorted(maps.Keys(partialFaults))
-			// The four combinations of engines share one shuffled list of all kinds.
-			rand.New(rand.NewPCG(*firstSeed, 0)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-			for index := int(options.Seed % 4); index < len(names); index += 4 {
-				s.runFault(t, names[index])
-			}
-			w.requireProgress()
-		}))
+		names := slices.Sorted(maps.Keys(partialFaults))
+		// The four combinations of engines share one shuffled list of all kinds.
+		rand.New(rand.NewPCG(*firstSeed, 0)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		var selected []string
+		for index := int(options.Seed % 4); index < len(names); index += 4 {
+			selected = append(selected, names[index])
+		}
+		runPartialFaults(t, options, selected...)
 	})
+}
+
+func TestLeaderWhoseRouteCarriesNoBatchPausesHandoffsForAtMostASecond(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	pause := runPartialFaults(t, getOptions(t, 1), "leader-one-way-route")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, pause, maxPause) })
 }
