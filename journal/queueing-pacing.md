@@ -88,3 +88,36 @@ We expected the last row to help, because a node writes as many zeros after a bu
 
 Every cloud run had one second with a p99 of about 60 / 300, also in memory and at 2,000 writes a second. A profile showed TLS handshakes. A link's first round trip came from the kernel, which does not see the injected delay.
 That sample left the minimum after 8 s. All 36 links then became long at once, and each opened 29 connections. The first estimate now includes the injected delay.
+
+## Where the time goes now
+
+`415356b2` also has [announced proposals](announced-proposals.md), [fewer copies on the links](links.md#no-copies-on-a-lossless-path), and clients that write to the leader.
+These cloud runs took 20 s after a warm-up of 8. The column before is that of [the stage table](stages.md#where-the-time-goes-in-the-cloud-case), from another machine. A cell has the median and the p99.
+
+| Stage | Limit | Before | Now, the middle of three runs | Now in memory, one run |
+|---|---|---|---|---|
+| **A private write, at the client** | 3.6 | **10.1 / 19** | **10.4 / 19** | **6.5 / 15** |
+| `entry_pacing` | 0 | 1.8 / 5 | 2.0 / 6 | 1.1 / 4 |
+| `commit` | 3.3 | 5.6 / 12 | 5.9 / 12 | 3.4 / 9 |
+| **A handoff, at the client** | 64.5 | **113 / 138** | **100 / 120** | **87 / 105** |
+| `entry_pacing` | 0 | 5.0 / 15 | 4.8 / 13 | 3.6 / 10 |
+| `commit` | 3.3 | 5.7 / 12 | 5.9 / 12 | 3.3 / 9 |
+| `proposal` | 20.4 | 41.6 / 57 | 30.9 / 42 | 29.8 / 40 |
+| of which `block_pacing` | 0 | 11.1 / 24 | 8.2 / 16 | 7.1 / 15 |
+| `vote_commit` | 3.3 | 7.0 / 15 | 8.1 / 15 | 5.1 / 13 |
+| `vote_exchange` | 10.2 | 12.2 / 18 | 11.6 / 17 | 11.7 / 16 |
+| `second_vote_commit` | 3.3 | 7.1 / 14 | 6.7 / 12 | 3.9 / 10 |
+| `second_vote_exchange` | 10.2 | 12.2 / 18 | 11.9 / 17 | 11.9 / 16 |
+| `weave_commit` | 3.3 | 6.8 / 14 | 6.1 / 12 | 3.7 / 9 |
+| `certificate` | 10.2 | 12.7 / 19 | 12.4 / 18 | 12.4 / 17 |
+| `disk_write` | 3.0 | 3.9 / 9 | 4.3 / 8 | 2.1 / 4 |
+| Cores of all nodes | | 14.8-15.6 | 13.3-14.2 | 15.6 |
+
+The worst company's p99 was 67 to 75% of that of 0.5.0 in the run before for private writes, and 62, 66 and 97% for handoffs.
+
+**The shared disk stands in the way of 8 / 85.** It adds 2.2 ms to each write, and pacing hardly lowers that. The likely reason is that all companies vote at the same moment, so that 54 writes enter one queue.
+Without it, the medians are 6.3-6.5 / 84-87. An unsafe build that omitted the copy of each frame had 8.6 / 97 before announcements, and 6.3 / 40 with a p99 of 13 / 60 without delays.
+A commit could write only its stamped copy, and the frames later and together. The last writes would then be detected but not repaired after damage, so that was not built.
+
+**Cores.** Without delays, the nodes take 12.1 to 13.0 cores against the 13.6 to 14.3 of 0.5.0, and 10.4 with `--min-commit-interval 5ms`, at medians of 7.6 / 50. A profile is flat: the log's writes have 15%, and nothing else over 11%.
+At 2,000 writes a second in memory, an earlier version of the pacing spent 14.4 cores instead of 10.4 to gain 4 ms for a handoff, because it uses processors until they have a queue.

@@ -65,3 +65,5 @@ Stolen time comes in bursts, which raise the p99 and leave the median.
 
 **31 voters wait for their pacing.** The handoff's and the block's pacing take 41 ms of the 87 above the limit, while half of each machine is idle. Whether the two nodes on each machine
 raised the measured queueing, or the budget for many voters is too small, was not separated.
+The blocks were at their maximum of 48 ms, which [the rule](queueing-pacing.md#choice) reaches for 31 voters at a utilization of about 62%. It takes that of the 21st leader, and the median machine had 53% with its stolen time.
+So that explains the figure by calculation. With one node on each machine, a utilization of 40% would give about 23 ms.

@@ -100,7 +100,7 @@ A disk write's p99 was 11 to 14 ms. Our first guess was the copy, since a commit
 | `9ec3025e`, with the copy | 7-8 / 44-49 | 14 / 70, 20 / 98, 22 / 109, 29 / 127 |
 
 So the cause is a later commit, or the difference between the machines' disks. A bisection over `9ec3025e`, `d2ceb5a2`, `4e5ce9d6` and `0137c1e2` gave nothing, because its host stole up to 20 cores.
-In three of its 16 runs, each with about 20 stolen cores and at different commits, the p99 was the generator's timeout of 60 s. We did not examine those.
+In three of its 16 runs, each with about 20 stolen cores and at different commits, the p99 was the generator's timeout of 60 s. We did not examine those. [The pacing](queueing-pacing.md#the-tail-on-one-fast-disk) has since removed this tail.
 
 ## Checks
 
