@@ -28,6 +28,12 @@ Its digest covers each redacted entry's index, leaf hash and copy, and depends o
 
 An upload lists the later revisions before and after its `Put`. The publisher uploads and then erases, so one of the two sees the other's object.
 
+## Cost
+
+One segment of 128 MiB had 1.1 million synthetic bookings in 20.0 MB. Three revisions of one entry each, on a busy machine and without the budget, took 0.18 to 0.20 s for the plan,
+under 7 µs for the commit, and 0.70 to 0.80 s for the rewrite and its check. The file grew by 0.8%. The budget is charged for the uncompressed bytes, since the
+compressed ones stood for a small part of that time.
+
 ## What went wrong
 
 - Repairs first took exactly the committed revision. The seeded test then failed to replace a wiped node: its source's snapshot preceded a revision that every file already had.
@@ -39,7 +45,7 @@ An upload lists the later revisions before and after its `Put`. The publisher up
 
 - Until a node has completed a revision, it may keep or copy a *damaged* file of the predecessor, whose entries stay hidden. A segment with a block that no copy has
   cannot be revised, because no root would verify the result. Its plan stays pending, and the status names it.
-- A node that uploads late, and is destroyed before its second listing, leaves the original in the archive.
+- A node that uploads late leaves the original in the archive, if its second listing fails and it is then wiped or installs a copy. No node that has completed the revision reads it.
 - A directory archive lists the chain's whole directory for each erasure, and `revised/` twice for each upload.
 
 ## What a purge must still do

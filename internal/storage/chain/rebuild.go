@@ -36,7 +36,7 @@ type segmentBuilder struct {
 	// revision is that of the new file. If the last of plans leads to it, blocks from minRevision on are revised.
 	revision, minRevision Revision
 	plans                 planList
-	// meter, unless nil, gets the bytes of the file too.
+	// meter, unless nil, gets the entries of each block that is decoded or encoded.
 	meter io.Writer
 
 	// boundaries is the block index of the written file.
@@ -109,14 +109,18 @@ func (b *segmentBuilder) writeFromCopies(output io.Writer, copies []OpenCopyFunc
 	for index, open := range copies {
 		salvagers[index] = &blockSalvager{open: open, start: b.start, end: b.end, acceptsRevision: b.acceptsRevision}
 	}
-	if b.meter != nil {
-		output = io.MultiWriter(output, b.meter)
-	}
 	err := b.writeSegment(output, salvagers)
 	for _, salvager := range salvagers {
 		if readErr := salvager.close(); err != nil && !errors.Is(readErr, os.ErrNotExist) {
 			err = errors.Join(err, readErr)
 		}
+	}
+	return err
+}
+
+func (b *segmentBuilder) meterBlock(metered *block) (err error) {
+	if b.meter != nil {
+		_, err = b.meter.Write(metered.data)
 	}
 	return err
 }
@@ -145,9 +149,14 @@ func (b *segmentBuilder) writeSegment(output io.Writer, salvagers []*blockSalvag
 		if decoded.decode(frame) != nil || decoded.replay(&tree, hasher) != nil {
 			return errOtherEntries
 		}
+		meterErr := b.meterBlock(decoded)
 		if decoded.revision != b.revision {
 			b.plans.reviseBlock(decoded, b.salt)
 			frame = encoder.appendBlock(nil, decoded, storedSource{}, CodecSplitZstd)
+			meterErr = b.meterBlock(decoded)
+		}
+		if meterErr != nil {
+			return meterErr
 		}
 		digest.addBlock(decoded, hasher)
 		_, err = output.Write(frame)

@@ -81,7 +81,7 @@ func (c *Chain) ListPendingRevisions() (segments []Segment) {
 
 // RewriteSegment makes the local file of a sealed segment have at least the last committed revision, and returns the
 // segment with the file's revision. It deletes the previous file as a whole, and reads the archive's copy if there is
-// none. It writes the new file to output too, which can limit the rate.
+// none. It writes the entries that it decodes and encodes to output, which can limit the rate.
 func (c *Chain) RewriteSegment(ctx context.Context, number uint64, output io.Writer) (Segment, error) {
 	segment, err := c.GetSegment(number)
 	if err != nil {
