@@ -360,7 +360,7 @@ func runInVirtualTime(t *testing.T, test func(*testing.T)) {
 }
 
 func TestRevisionsEraseEveryCopyUnderFaults(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 33, 59} {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 33, 42, 59} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				m := newRedactionModel(t, seed, seed%4 != 0)

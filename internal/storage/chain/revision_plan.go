@@ -137,6 +137,8 @@ func (c *Chain) PlanRevision(
 		return nil, fmt.Errorf("the incomplete revisions have %d bytes, the limit is %d", pendingBytes, maxPendingBytes)
 	}
 	hasher, digest := &treeHasher{salt: c.options.Salt}, newRevisionHasher()
+	// A cached block can precede a later revision that a repair or the archive has supplied since.
+	c.cache.removeBlocks(segment.Start, segment.End)
 	var previous Revision
 	err = c.readBlocks(ctx, segment.Start, segment.End, func(current *block, _ uint64) error {
 		if current.start > segment.Start && current.revision != previous {
