@@ -1,6 +1,6 @@
 # Work that grew with a history or with deletions
 
-Two requests cost more the more had happened before them. All figures are from one run each on four cores of a heavily loaded machine, so compare each only with its control.
+Three requests cost more the more had happened before them. All figures are from one run each on four cores of a heavily loaded machine, so compare each only with its control.
 
 ## Movements of one container that are reported late
 
@@ -23,6 +23,19 @@ The median then stays above 1 s and grows with the history.
 
 A key of only the container and its `HolderIndex` would be wrong, because a correction of an earlier custody changes the bound and leaves that index. A movement in an ended custody still
 projects the history since its time, but a company's allowance limits those to 32.
+
+## Edits of old entries
+
+A correction with details needs the readers of its event. Under rule version 6 with a participant, so does every correction and retraction, for its [audience](custody-audience.md).
+Each walked the history back to its target, so a request of 300 retractions among 8,000 movements exceeded the limit of 2,000,000 reads.
+
+| Change | What it gains by itself |
+|---|---|
+| A `Forecast` keeps a `referenceIndex` for each container | A request walks a history once. A seeded test compares the projections with and without it. |
+| The audience of a movement whose correction count is 0 comes from that entry alone | A single retraction reads no history. Entries before rule version 5 have no count. |
+| The search for disclosures is kept for each container | A request that alternates between containers no longer restarts it for each operation. |
+
+The first attempt at the second change did not decrypt the entry, and so lost the readers of its grant; the test of the payloads' reader IDs found that.
 
 ## A page after many deletions
 

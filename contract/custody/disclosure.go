@@ -260,7 +260,12 @@ func (r *ReceivedKeyReader) hasMarker(role ReaderRole, entry *HistoryEntry) bool
 // listDisclosures returns the disclosures of the entry at index, which is in the history of container.
 func (f *Forecast) listDisclosures(container *Container, index uint64) (disclosures []Disclosure, _ error) {
 	if f.Clock.Config.HasRuleVersion(consortium.RuleVersion6) {
-		return f.cache.disclosures.ListDisclosures(f.ReadEntry, container.Number, container.LastIndex, index)
+		search := f.cache.disclosures[container.Number]
+		if search == nil {
+			search = &DisclosureSearch{}
+			f.cache.disclosures[container.Number] = search
+		}
+		return search.ListDisclosures(f.ReadEntry, container.Number, container.LastIndex, index)
 	}
 	if offset, mask := locateBit(index); loadBitmap(f.state, encodeBitmapKey(anyRecipient, index))[offset]&mask == 0 {
 		return nil, nil

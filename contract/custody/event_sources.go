@@ -1,6 +1,10 @@
 package custody
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
+)
 
 // EventSources holds the entries whose operations form one event. Corrections and disclosures both use this set.
 type EventSources struct {
@@ -59,6 +63,33 @@ func (r *HistoryReader) ReadEventSources(container *Container, index uint64) (so
 		}
 	}
 	return sources, nil
+}
+
+// ReadEditedSources returns the Entries of ReadEventSources for target, which an operation edits. It reads no other
+// entry for a movement without corrections. The result can be incomplete if target is beyond the edit horizon.
+func (f *Forecast) ReadEditedSources(container *Container, target *HistoryEntry) ([]HistoryEntry, error) {
+	if isOnlySource, err := f.isUncorrectedMovement(target); err != nil {
+		return nil, err
+	} else if isOnlySource {
+		entries := []HistoryEntry{*target}
+		return entries, f.openEntry(&entries[0])
+	}
+	sources, err := f.ReadEventSources(container, target.Index)
+	return sources.Entries, err
+}
+
+// isUncorrectedMovement reports whether the state shows that entry is a movement without a correction, and so the only
+// source of its event. The contract counts corrections from rule version 5 on, while the entry is editable.
+func (f *Forecast) isUncorrectedMovement(entry *HistoryEntry) (bool, error) {
+	if entry.Output.Action != ActionMoved || f.GetConfig == nil {
+		return false, nil
+	}
+	edits, err := loadEdits(f.state, entry.Operation.Container, entry.Index)
+	if err != nil || edits.correctionCount > 0 {
+		return false, err
+	}
+	config, err := f.GetConfig(entry.Index)
+	return err == nil && config.HasRuleVersion(consortium.RuleVersion5), err
 }
 
 // ReadCorrectedSources is ReadEventSources for the event that correction, which refers to target, concerns.

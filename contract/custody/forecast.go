@@ -38,6 +38,7 @@ type Forecast struct {
 func (r *HistoryReader) StartForecast(state contract.Reader) *Forecast {
 	f := &Forecast{HistoryReader: *r, state: bufferedState{state, map[string][]byte{}}}
 	f.entries, f.nextIndex = map[uint64]ledger.Entry{}, firstForecastIndex
+	f.referenceIndexes, f.cache.disclosures = map[string]*referenceIndex{}, map[string]*DisclosureSearch{}
 	f.cache.earliestTimes, f.cache.eventTimeBounds = map[string]cachedEarliestTime{}, map[string]eventTimeBound{}
 	f.ReadEntry = func(index uint64) (ledger.Entry, error) {
 		if f.readCount++; f.readCount > MaxForecastReadCount {

@@ -20,7 +20,8 @@ type historyCache struct {
 	eventTimeBounds map[string]eventTimeBound
 	// Only the last projection is kept, which bounds the memory.
 	lastProjection cachedProjection
-	disclosures    DisclosureSearch
+	// disclosures is indexed by the container number, because a request can alternate between containers.
+	disclosures map[string]*DisclosureSearch
 }
 
 type cachedEarliestTime struct {

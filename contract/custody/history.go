@@ -206,6 +206,8 @@ type HistoryReader struct {
 	// Outline and outlineAccess are set by SetOutline.
 	Outline       *Outline
 	outlineAccess outlineAccess
+	// referenceIndexes is indexed by the container number. It is nil outside a Forecast.
+	referenceIndexes map[string]*referenceIndex
 }
 
 // getPublicReader returns a copy that decrypts nothing. Each entry can cost an HPKE attempt, if its sender chooses.
@@ -294,7 +296,7 @@ func (r *HistoryReader) ReadSubjectProjection(number string, lastIndex, subjectI
 	var entries []HistoryEntry
 	var meterErr error
 	meter, isReversed := projectionMeter{reader: r, number: number}, map[uint64]bool{}
-	err := HistoryAll.Walk(meter.readEntry, number, lastIndex, func(entry HistoryEntry) bool {
+	err := r.walkSubjectEntries(meter.readEntry, number, lastIndex, subjectIndex, func(entry HistoryEntry) bool {
 		action := entry.Output.Action
 		if action == ActionReversed {
 			isReversed[entry.Output.Reference] = true

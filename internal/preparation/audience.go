@@ -23,11 +23,13 @@ func setReaderIDs(next *item, config *consortium.Config, sender string, readers 
 	}
 }
 
-// listEventAudience returns the companies that read a part of the event of the entry at index.
-func (p *pass) listEventAudience(container *custody.Container, index uint64) (audience []string, _ error) {
-	sources, err := p.forecast.ReadEventSources(container, index)
-	for position := 0; err == nil && position < len(sources.Entries); position++ {
-		if source := &sources.Entries[position]; hasSealedDetails(source) {
+// listEventAudience returns the companies that read a part of the event of target.
+func (p *pass) listEventAudience(
+	container *custody.Container, target *custody.HistoryEntry,
+) (audience []string, _ error) {
+	sources, err := p.forecast.ReadEditedSources(container, target)
+	for position := 0; err == nil && position < len(sources); position++ {
+		if source := &sources[position]; hasSealedDetails(source) {
 			var readers []string
 			readers, err = p.listEntryReaders(container, source)
 			audience = append(audience, readers...)

@@ -225,7 +225,7 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 		}
 	}
 	if isParty && needsAudience {
-		if next.audience, err = p.listEventAudience(container, index); ignoreLongHistory(err) != nil {
+		if next.audience, err = p.listEventAudience(container, &target); ignoreLongHistory(err) != nil {
 			return err
 		}
 	}
