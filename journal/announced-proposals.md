@@ -29,6 +29,7 @@ The announcement and the signed proposal leave one commit apart, and travel equa
 | A time floor is raised between the reservation and the vote | A reserved vote counts in `HighestSlot`, so the company is not idle and raises no floor |
 | Commits suddenly took 250 ms, and the slot's timer, which the announcement now started, replaced an honest proposer | That timer starts again with the signed proposal |
 | A proposer only announces | The batch and the slot time out as before |
+| A lost announcement reached at most f voters, and no batch waits. A reserved vote relays nothing, so they were never idle again, and polls hung until the next write | A poll accepts any n - f idle companies, even without its own. If fewer remain, the idle ones join the suspicion, and the view change ends the reservations. Withdrawing a reservation would not help a restarted voter |
 
 The agent drops announcements from a round trip of 80 ms on, and on congested links. They cost the proposer one more frame to each voter.
 

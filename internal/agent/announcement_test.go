@@ -67,6 +67,57 @@ func TestProposerThatOnlyAnnouncesIsReplaced(t *testing.T) {
 	n.checkChains()
 }
 
+// A reserved vote relays no proposal, so only company 1 knows of the slot. The first stopped company is the origin of
+// the announced batch.
+func TestIdleTimeAdvancesAfterALostAnnouncementThatReachedOneVoter(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		voterCount       int
+		stoppedCompanies []int
+		isVoterRestarted bool
+		expectedView     uint64
+	}{
+		"proposer down":                     {4, []int{0}, false, 1},
+		"proposer down, vote restored":      {4, []int{0}, true, 1},
+		"f other companies down":            {7, []int{2, 6}, false, 1},
+		"n - f idle, origin down":           {7, []int{2}, false, 0},
+		"n - f idle, origin down, restored": {7, []int{2}, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newVoterNetwork(t, test.voterCount, oneContinent)
+			proposer, voter, origin := n.companies[0], n.companies[1], n.companies[test.stoppedCompanies[0]]
+			n.runFor(time.Second)
+			n.filter = func(from, to int, message wire.Message) bool {
+				return isLinkMessage(message) || max(from, to) <= max(origin.index, voter.index)
+			}
+			origin.submit(1)
+			n.runFor(origin.logDelay)
+			proposer.dropRecord = func([]byte) bool { return true }
+			n.runFor(60 * time.Millisecond)
+			proposer.dropRecord = nil
+			proposer.stopAgent()
+			n.stopAgents(test.stoppedCompanies...)
+			if n.filter = nil; origin != proposer {
+				proposer.startAgent()
+			}
+			if test.isVoterRestarted {
+				voter.startAgent()
+			}
+
+			pollAt := n.now
+			readers := []*company{n.startPolling(voter.index), n.startPolling(3)}
+			n.runFor(4 * time.Second)
+			for _, reader := range readers {
+				require.Greater(t, reader.core.GetStatus().IdleAt, pollAt, reader.name)
+				require.Zero(t, reader.progress.Applied.Slot)
+			}
+			n.requireView(test.expectedView)
+			n.checkChains()
+		})
+	}
+}
+
 func TestAnnouncementsCannotPutABatchIntoTheLogsAgainAndAgain(t *testing.T) {
 	t.Parallel()
 	n := newVoterNetwork(t, 4, oneContinent)

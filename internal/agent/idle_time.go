@@ -39,13 +39,14 @@ func (e *epoch) selectQuorumTime(times []time.Duration) time.Duration {
 	return max(times[len(times)-quorum], 0)
 }
 
-// getIdleTime returns Status.IdleAt of a voter.
+// getIdleTime returns Status.IdleAt of a voter. Any n - f idle companies suffice, because this one may have voted on a
+// slot that no other knows of.
 func (e *epoch) getIdleTime(medianTime time.Time) time.Duration {
-	if !e.isIdle() {
-		return 0
+	var idleTimes []time.Duration
+	if e.isIdle() {
+		own := wire.ClockReport{Floor: e.timeFloor, StoredFloor: e.floors.stored}
+		idleTimes = append(idleTimes, e.getEarliestBlockTime(medianTime, e.now, own))
 	}
-	own := wire.ClockReport{Floor: e.timeFloor, StoredFloor: e.floors.stored}
-	idleTimes := []time.Duration{e.getEarliestBlockTime(medianTime, e.now, own)}
 	for _, other := range e.group.others {
 		if e.isPeerIdle(other) {
 			idleTimes = append(idleTimes, e.getEarliestBlockTime(medianTime, other.report.sentAfter, other.report.clock))

@@ -334,3 +334,32 @@ func TestTimeFloorEndsWithTheCorrectionOfTheOtherClocks(t *testing.T) {
 		n.requireSettled(5 * time.Second)
 	})
 }
+
+// Only company 1 votes, because it lacks the proposer's floor. An announcement to that company has the same effect.
+func TestProposerThatOpensASlotAtOneVoterCannotStopPolls(t *testing.T) {
+	for name, isProposerDown := range map[string]bool{"proposer down": true, "heartbeats withheld": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newVoterNetwork(t, 4, oneContinent)
+			liar := n.companies[0]
+			n.filter = func(from, to int, message wire.Message) bool {
+				return from != 0 || to != 1 || message.Kind != wire.KindClockReport
+			}
+			n.runFor(3 * time.Second)
+			liar.injectProposal(1, ledger.Block{Time: wallEpoch.Add(n.now - 2*time.Second).UnixMilli()})
+			n.runFor(100 * time.Millisecond)
+			n.filter = func(from, _ int, message wire.Message) bool {
+				return from != 0 || message.Kind != wire.KindHeartbeat
+			}
+			if isProposerDown {
+				liar.stopAgent()
+			}
+			pollAt, reader := n.now, n.startPolling(3)
+			n.runFor(2 * agent.ClockTolerance)
+			require.Zero(t, reader.progress.Applied.Slot)
+			knownbug.ExpectFailureIf(t, !isProposerDown, func(t require.TestingT) {
+				require.Greater(t, reader.core.GetStatus().IdleAt, pollAt)
+			})
+		})
+	}
+}

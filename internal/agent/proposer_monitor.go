@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
@@ -226,6 +227,8 @@ func (m *proposerMonitor) findSuspicion(state orderingState) string {
 		return "persistently slow"
 	case m.redundancyPenalty > maxRedundancyPenalty:
 		return "blocks are empty or hold replays"
+	case !hasWork && !state.isBehind && m.isIdleQuorumBlocked(state):
+		return "slot timed out at another member"
 	}
 	return ""
 }
@@ -267,14 +270,39 @@ func (m *proposerMonitor) getSlotStartTime(slot uint64) time.Duration {
 	return min(heldAt, openedAt+transferTimeoutCount*m.getSilenceTimeout())
 }
 
+// isIdleQuorumBlocked reports whether n - f members cannot become idle in this view, which reads of the idle slot need.
+// A reserved vote relays no proposal, so a lost announcement can leave up to f members with a slot that no other knows
+// of. Those and the members that are down must exceed f, so f faulty members alone replace no proposer.
+func (m *proposerMonitor) isIdleQuorumBlocked(state orderingState) bool {
+	hasOverdueSlot := func(other *peer) bool {
+		return m.isSuspecting(other, state.ReplacementCount) && other.report.HasUnappliedSlot &&
+			other.report.AppliedSlot == state.decidedSlot
+	}
+	if !slices.ContainsFunc(m.peers.others, hasOverdueSlot) {
+		return false
+	}
+	blockedCount := 0
+	for _, other := range m.peers.others {
+		if hasOverdueSlot(other) || m.isDown(other, m.getDownTimeout()) {
+			blockedCount++
+		}
+	}
+	return blockedCount > m.peers.config.FaultCount
+}
+
+// isSuspecting reports whether the current heartbeat of other suspects the proposer.
+func (m *proposerMonitor) isSuspecting(other *peer, replacementCount uint64) bool {
+	report := &other.report
+	return report.SuspectsProposer && report.epoch == m.peers.config.Epoch &&
+		report.ReplacementCount == replacementCount &&
+		m.now < report.receivedAt+m.peers.getHeartbeatInterval()+2*m.getSilenceTimeout()
+}
+
 // countSuspectingPeers returns the number of other members whose current heartbeats suspect the proposer.
 func (m *proposerMonitor) countSuspectingPeers(replacementCount uint64) int {
 	count := 0
 	for _, other := range m.peers.others {
-		report := &other.report
-		if report.SuspectsProposer && report.epoch == m.peers.config.Epoch &&
-			report.ReplacementCount == replacementCount &&
-			m.now < report.receivedAt+m.peers.getHeartbeatInterval()+2*m.getSilenceTimeout() {
+		if m.isSuspecting(other, replacementCount) {
 			count++
 		}
 	}
