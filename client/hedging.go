@@ -15,6 +15,8 @@ const (
 	// A call is late after lateFactor times its lane's median latency, and no sooner than the part 1/lateDelayDivisor of
 	// Options.SilenceTimeout. Before the first sample, the median is unknownLatencyFactor times that minimum.
 	lateFactor, lateDelayDivisor, unknownLatencyFactor = 3, 50, 2
+	// A move waits for the present node for at most maxMoveDelayFactor times that minimum.
+	maxMoveDelayFactor = 10
 	// Each sample moves the estimate of the median by the part 1/medianStepDivisor.
 	medianStepDivisor = 16
 	// Each new call earns one credit, up to maxRepeatCredit, and a repetition costs repeatCost.
@@ -200,11 +202,24 @@ func isOutcome(reply *nerovav1.Reply) bool {
 	return reply.GetError() == nil && reply.GetSubmit().GetStatus() != nerovav1.Status_PENDING
 }
 
+// getMoveDelayLocked returns about what a move would cost the calls in flight, which start again. A stall that makes a
+// read late thus repeats no handoff.
+func (c *Client) getMoveDelayLocked() time.Duration {
+	minDelay := c.options.SilenceTimeout / lateDelayDivisor
+	delay := minDelay / lateFactor
+	for kind := range c.samplers {
+		if s := &c.samplers[kind]; s.sample != nil {
+			delay = max(delay, s.medianLatency)
+		}
+	}
+	return min(delay, maxMoveDelayFactor*minDelay)
+}
+
 // considerStandbyLocked follows the standby node's outcome of answered. A stalled leader ends the wait of both nodes at
-// once, so the present one gets a moment to answer too.
+// once, so the present one gets time to answer too.
 func (c *Client) considerStandbyLocked(answered *call) {
 	current, standby, replyCount := c.connection, c.standby, answered.earlierReplyCount
-	time.AfterFunc(c.options.SilenceTimeout/lateDelayDivisor/lateFactor, func() {
+	time.AfterFunc(c.getMoveDelayLocked(), func() {
 		waitForRunQueue()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -122,5 +122,5 @@ A commit could write only its stamped copy, and the frames later and together. T
 **Cores.** Without delays, the nodes take 12.1 to 13.0 cores against the 13.6 to 14.3 of 0.5.0, and 10.4 with `--min-commit-interval 5ms`, at medians of 7.6 / 50. A profile is flat: the log's writes have 15%, and nothing else over 11%.
 At 2,000 writes a second in memory, an earlier version of the pacing spent 14.4 cores instead of 10.4 to gain 4 ms for a handoff, because it uses processors until they have a queue.
 
-**An unexplained tail at 300,000 writes a second.** On `415356b2` the handoffs' p99 was 185 and 195 ms, in every second. On `bf672648` with the announcements it was 113 and 117, on another machine. The medians and the stages from `entry_pacing` on
+**A tail at 300,000 writes a second,** whose cause was [the SDK's moves](slow-nodes.md#moves-that-a-late-read-caused). On `415356b2` the handoffs' p99 was 185 and 195 ms, in every second. On `bf672648` with the announcements it was 113 and 117, on another machine. The medians and the stages from `entry_pacing` on
 were about equal, so some handoffs wait for a second round in `preparation` or in the client. A comparison of `093ace1d` with a later commit showed nothing, because its host stole 3 to 17 cores and both commits were overloaded.

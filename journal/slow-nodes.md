@@ -86,3 +86,13 @@ What writing to the leader gains by itself was not measured: on one machine, the
 
 **Bursts of stolen time can still go unanswered.** On 45 machines in the cloud case, leaders moved four times in 180 s. One new leader then lost about one of its four cores for 100 s, with a private p99 of 40 to 100 ms, and stayed.
 The logs do not show its figures. Its sampled delays were probably within the margin of 20 ms above 1.5 times the candidates' peaks, since those machines lost time too. A smaller margin was not tried.
+
+## Moves that a late read caused
+
+At 300,000 writes a second on one machine, `9c6b3ad7` had a handoff p99 of 240 to 279 ms, where `f40c6124` had 153 and 170 in its two runs on a quiet host. `preparation` had a p99 of 120 to 131 ms.
+
+Without repetitions that stage fell to a mean of 1.4 ms from about 20; without writes to the leader it stayed at 15. A count showed 80 moves in 14 s, each after a late read. Reads are fast, so any short stall of a busy
+node made one late, and the client waited only 5 ms more. Its handoffs then started again on a node without a key lease, which costs a round.
+
+The first attempt scaled that wait by the latency of the late call's own lane, which is the reads', and changed little. The client now waits as long as the slowest kind of call in flight usually takes, and at most a fifth of
+`SilenceTimeout`. Two runs on a busy machine then had one move in all, and a `preparation` p99 of 1 to 2 ms. A client with handoffs in flight leaves a paused node up to 150 ms later.
