@@ -31,7 +31,7 @@ Each walked the history back to its target, so a request of 300 retractions amon
 
 | Change | What it gains by itself |
 |---|---|
-| A `Forecast` keeps a `referenceIndex` for each container | A request walks a history once. A seeded test compares the projections with and without it. |
+| A `Forecast` keeps a `referenceIndex` for each container | A request walks a history once, also for its disclosures' superseded details. A seeded test compares the projections with and without it. |
 | The audience of a movement whose correction count is 0 comes from that entry alone | A single retraction reads no history. Entries before rule version 5 have no count. |
 | The search for disclosures is kept for each container | A request that alternates between containers no longer restarts it for each operation. |
 

@@ -16,6 +16,8 @@ type referenceIndex struct {
 	referrers map[uint64][]uint64
 	// withdrawals holds the annulments, the reversals, and the transfers that those reverse.
 	withdrawals []uint64
+	// edits holds the entries for which isEdit is true.
+	edits []uint64
 }
 
 func newReferenceIndex(headIndex uint64) *referenceIndex {
@@ -40,6 +42,9 @@ func (x *referenceIndex) addEntries(
 		}
 		if output.Action == ActionReversed || output.Action == ActionAnnulled {
 			x.withdrawals = append(x.withdrawals, entry.Index, output.Reference)
+		}
+		if output.Action.isEdit() {
+			x.edits = append(x.edits, entry.Index)
 		}
 		startIndex = output.PreviousIndex
 	}
@@ -88,4 +93,42 @@ func (r *HistoryReader) walkSubjectEntries(
 		}
 	}
 	return nil
+}
+
+// walkEditEntries is HistoryAll.Walk from lastIndex, but can skip each entry that is no edit, is not in indexes, refers
+// to none of those, and is not the reference of a visited entry. indexes must not be empty.
+func (r *HistoryReader) walkEditEntries(
+	readEntry contract.EntryFunc, number string, lastIndex uint64, indexes []uint64, visit func(HistoryEntry) bool,
+) error {
+	if r.referenceIndexes == nil {
+		return HistoryAll.Walk(readEntry, number, lastIndex, visit)
+	}
+	firstIndex := slices.Min(indexes)
+	references, err := r.loadReferenceIndex(number, lastIndex, firstIndex)
+	if err != nil {
+		return err
+	}
+	pending := slices.Concat(indexes, references.edits)
+	for _, index := range indexes {
+		pending = append(pending, references.referrers[index]...)
+	}
+	slices.Sort(pending)
+	pending = slices.Compact(pending)
+	for references.isInHistory[firstIndex] && lastIndex >= firstIndex {
+		index := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; index > lastIndex || !references.isInHistory[index] {
+			continue
+		}
+		entry, err := readHistoryEntry(readEntry, number, index)
+		if err != nil || !visit(entry) {
+			return err
+		}
+		for _, reference := range []uint64{entry.Operation.Reference, entry.Output.Reference} {
+			if position, found := slices.BinarySearch(pending, reference); !found {
+				pending = slices.Insert(pending, position, reference)
+			}
+		}
+		lastIndex = entry.Output.PreviousIndex
+	}
+	return HistoryAll.Walk(readEntry, number, lastIndex, visit)
 }

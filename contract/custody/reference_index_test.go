@@ -10,7 +10,7 @@ import (
 )
 
 func TestReferenceIndexChangesNoProjectionOnRandomSequences(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
+	supersessionCount, random := 0, rand.New(rand.NewPCG(1, 0))
 	runRandomSequences(t, func(s scenario) func(string, Output, Operation) {
 		var forecast *Forecast
 		var lastIndexes []uint64
@@ -30,8 +30,18 @@ func TestReferenceIndexChangesNoProjectionOnRandomSequences(t *testing.T) {
 			projection, err := forecast.ReadSubjectProjection(number, lastIndex, subjectIndex)
 			require.NoError(t, err)
 			require.Equal(t, expected.Records, projection.Records)
+
+			container := Container{Number: number, LastIndex: lastIndex}
+			indexes := []uint64{subjectIndex, lastIndexes[random.IntN(len(lastIndexes))]}
+			expectedSupersessions, err := reader.ReadSupersessions(&container, indexes)
+			require.NoError(t, err)
+			supersessions, err := forecast.ReadSupersessions(&container, indexes)
+			require.NoError(t, err)
+			require.Equal(t, expectedSupersessions, supersessions)
+			supersessionCount += len(supersessions)
 		}
 	})
+	require.Positive(t, supersessionCount)
 }
 
 func TestEditsOfOneRequestReadTheHistoryOnce(t *testing.T) {

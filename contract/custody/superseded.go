@@ -41,6 +41,11 @@ func (o *Operation) TakeIncludeSuperseded() bool {
 	return isMarked
 }
 
+// isEdit reports whether the action corrects or withdraws an earlier entry.
+func (a Action) isEdit() bool {
+	return a == ActionCorrected || a == ActionRetracted || a == ActionReversed || a == ActionAnnulled
+}
+
 // ReadSupersessions returns, by index, the Supersession of each entry at indexes that has one in the history of
 // container. A correction that the reader cannot decrypt counts as one of every field.
 func (r *HistoryReader) ReadSupersessions(container *Container, indexes []uint64) (map[uint64]Supersession, error) {
@@ -54,10 +59,9 @@ func (r *HistoryReader) ReadSupersessions(container *Container, indexes []uint64
 	var entries []HistoryEntry
 	var meterErr error
 	meter, oldestIndex, hasEdits := projectionMeter{reader: r, number: container.Number}, slices.Min(indexes), false
-	err := HistoryAll.Walk(meter.readEntry, container.Number, container.LastIndex, func(entry HistoryEntry) bool {
+	err := r.walkEditEntries(meter.readEntry, meter.number, container.LastIndex, indexes, func(entry HistoryEntry) bool {
 		action := entry.Output.Action
-		isEdit := action == ActionCorrected || action == ActionRetracted || action == ActionReversed ||
-			action == ActionAnnulled
+		isEdit := action.isEdit()
 		isNeeded := isEdit || isRequested[entry.Index] || isReferenced[entry.Index] ||
 			(action == ActionAccepted && isRequested[entry.Output.Reference])
 		// An edit before a correction can have withdrawn the event that it corrects.

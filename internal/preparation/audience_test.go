@@ -60,6 +60,9 @@ func TestOneRequestEditsManyMovementsOfTwoLongHistories(t *testing.T) {
 	})
 	submit(movementCount, client.Movement, func(_ int, movement *client.Custody) { movement.EventType = "INSP" })
 
+	submit(editCount, client.Disclose, func(index int, disclosure *client.Custody) {
+		disclosure.Reference, disclosure.To = movements[index].Position, customs
+	})
 	submit(editCount, client.Correct, func(index int, correction *client.Custody) {
 		correction.Reference, correction.Remark = movements[index].Position, "hole"
 	})
