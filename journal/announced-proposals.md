@@ -46,3 +46,8 @@ Alternating runs on one machine, with the [method of the pacing](queueing-pacing
 | 31 x 1 in memory, cloud, 10,000 a second | 8.5 / 129 | 8.4 / 123 | 21 in both |
 
 `proposal` loses the proposer's commit, and `vote_commit` gains about 1 ms, because it ends with the slower of two commits.
+
+## Open: a replaced vote has a signature
+
+A reserved vote is signed when it is stored, so a company that replaces one has signed two votes for a slot, although only one leaves it. P8 says that it signs no two.
+Storing the vote without its signature, and signing it when it is sent or restored, would close that gap for one signature on the handoff's path. It is not built.

@@ -96,3 +96,4 @@ node made one late, and the client waited only 5 ms more. Its handoffs then star
 
 The first attempt scaled that wait by the latency of the late call's own lane, which is the reads', and changed little. The client now waits as long as the slowest kind of call in flight usually takes, and at most a fifth of
 `SilenceTimeout`. Two runs on a busy machine then had one move in all, and a `preparation` p99 of 1 to 2 ms. A client with handoffs in flight leaves a paused node up to 150 ms later.
+On a quiet machine, three runs of `495e1a8c` then had a handoff p99 of 127 to 133 ms, against 143 to 258 for `f40c6124`.

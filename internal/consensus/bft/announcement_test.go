@@ -40,6 +40,25 @@ func TestReservedVoteLeavesWithTheProposalAndNeedsNoFurtherWrite(t *testing.T) {
 	require.Equal(t, block, c.Decided[1])
 }
 
+func TestReservedVoteWaitsForItsOwnWrite(t *testing.T) {
+	c := newCluster(t, pbft.Factory)
+	proposer, voter := c.Nodes[0], c.Nodes[1]
+	proposer.ProposeData(c.NewBlockData(c.Now))
+	proposer.SendEarly()
+	proposer.Persist()
+	packets := c.Packets
+	c.Packets = nil
+	for _, packet := range packets {
+		if packet.To == voter {
+			c.Deliver(packet)
+			voter.SendEarly()
+		}
+	}
+	require.Empty(t, c.Packets)
+	voter.Persist()
+	require.Len(t, c.Packets, len(c.Nodes)-1)
+}
+
 func TestOnlyOneUnstoredProposalIsAnnounced(t *testing.T) {
 	c, _ := announceBlock(t)
 	c.Nodes[0].ProposeData(c.NewBlockData(c.Now))
